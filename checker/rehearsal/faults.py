@@ -1,4 +1,4 @@
-"""Kills and pauses nodes and the relay, one fault after another."""
+"""Kills and pauses nodes and relays, one fault after another."""
 
 import time
 from random import Random
@@ -13,7 +13,8 @@ def strike(servers: Servers, random: Random, seconds: int) -> None:
         nodes = random.choice(list(servers.nodes.values()))
         node = random.choice(nodes)
         fault, victims = random.choice(
-            [("pause", [node]), ("kill", [node])] * 2 + [("kill", nodes), ("kill", [servers.relay])]
+            [("pause", [node]), ("kill", [node])] * 2
+            + [("kill", nodes), ("kill", servers.relays), ("kill", [random.choice(servers.relays)])]
         )
         print(fault, *(f"{it.configuration.parent.name}/{it.configuration.stem}" for it in victims))
         if fault == "pause":

@@ -60,7 +60,9 @@ class Servers:
         up.communicate()
         if described is None:
             raise OSError(f"{program} up failed")
-        self.relay = Server(program, "relay", folder / "relay" / "shard0.toml")
+        self.relays = [
+            Server(program, "relay", path) for path in sorted(folder.glob("relay/shard*.toml"))
+        ]
         self.nodes = {
             Domain(Path(each["configs"][0])): [
                 Server(program, "node", Path(path)) for path in each["configs"]
@@ -73,5 +75,5 @@ class Servers:
             nodes[0].await_domain()
 
     def stop(self) -> None:
-        for server in [self.relay, *(node for nodes in self.nodes.values() for node in nodes)]:
+        for server in [*self.relays, *(node for nodes in self.nodes.values() for node in nodes)]:
             server.stop(signal.SIGKILL)

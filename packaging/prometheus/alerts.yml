@@ -9,6 +9,10 @@ groups:
       - alert: LatticeNotServing
         expr: lattice_serving == 0 or lattice_relay_working == 0
         for: 1m
+      # Another relay may hide the loss of this one, until it is lost too.
+      - alert: LatticeRelayUnreachable
+        expr: min by (job, relay) (lattice_connected_to_relay) == 0
+        for: 1m
       - alert: LatticeSlowSaves
         expr: max by (job, host) (lattice_save_wait_seconds) >= 5
         for: 1m

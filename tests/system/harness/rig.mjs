@@ -62,7 +62,7 @@ class Federation {
     for (const i of nodes) if (alive(this.domain(name).pids[i])) process.kill(this.domain(name).pids[i], signal);
   }
   relay(signal) {
-    process.kill(this.layout.relay_pids[0], signal);
+    for (const pid of this.layout.relay_pids) if (alive(pid)) process.kill(pid, signal);
   }
   async kill(name, nodes = [0, 1, 2]) {
     this.signal(name, "SIGKILL", nodes);
@@ -149,7 +149,7 @@ class Federation {
   }
   async close() {
     if (!this.layout) return void this.up?.kill();
-    if (alive(this.layout.relay_pids[0])) this.relay("SIGCONT");
+    this.relay("SIGCONT");
     for (const { name } of this.layout.domains) await this.kill(name);
     this.up.kill();
     await until("lattice up to end", () => !alive(this.up.pid));

@@ -10,6 +10,7 @@ tests:
       - { series: 'lattice_save_wait_seconds{instance="a", host="h"}', values: 0.1 9 0.1x18 }
       - { series: 'lattice_peer_reachable{instance="a", peer="p"}', values: 1 1 0 stale }
       - { series: 'lattice_peer_reachable{instance="b", peer="p"}', values: _ _ _ 1x17 }
+      - { series: 'lattice_connected_to_relay{instance="a", relay="r"}', values: 1 0 1x18 }
       - { series: 'lattice_problems{instance="a"}', values: 0 1 1 0x17 }
       - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="a"}', values: 2e6x20 }
       - { series: 'lattice_disk_free_bytes{instance="a"}', values: 5e9x20 }
@@ -23,6 +24,8 @@ tests:
     input_series:
       - { series: 'up{job="lattice-relay", instance="r"}', values: 0x20 }
       - { series: 'lattice_serving{instance="a"}', values: 0x20 }
+      - { series: 'lattice_connected_to_relay{instance="a", relay="r"}', values: 0x20 }
+      - { series: 'lattice_connected_to_relay{instance="a", relay="s"}', values: 1x20 }
       - { series: 'lattice_relay_working{instance="r"}', values: 0x20 }
       - { series: 'lattice_save_wait_seconds{instance="a", host="h"}', values: 14x20 }
       - { series: 'lattice_peer_reachable{instance="a", peer="p"}', values: 0x18 stale }
@@ -42,6 +45,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="LatticeDown"}', value: 1 }
           - { labels: '{alertname="LatticeNotServing"}', value: 2 }
+          - { labels: '{alertname="LatticeRelayUnreachable"}', value: 1 }
           - { labels: '{alertname="LatticeSlowSaves"}', value: 1 }
           - { labels: '{alertname="LatticePeerDown"}', value: 1 }
           - { labels: '{alertname="LatticeRestoreWaiting"}', value: 1 }

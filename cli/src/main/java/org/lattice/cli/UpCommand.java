@@ -39,6 +39,7 @@ final class UpCommand implements Callable<Integer> {
           .toList();
   private static final List<String> USERS = List.of("alice", "bob", "carol");
   private static final int NODES = 3;
+  private static final int RELAYS = 2;
 
   /** A browser keeps sign-ins and unsent typing by port, so a restart should use the same ones. */
   private static final int USUAL_BASE_PORT = 8400;
@@ -57,7 +58,7 @@ final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first of 6N+2 ports (default: 8400 if free, or else any free ones).")
+      description = "The first of 6N+4 ports (default: 8400 if free, or else any free ones).")
   private int basePort;
 
   /** An entry of federation.json, which tells scripts and tests what is running. */
@@ -66,7 +67,8 @@ final class UpCommand implements Callable<Integer> {
 
   private record User(String name, String password) {}
 
-  private record Description(List<Described> domains, List<Long> relayPids, URI relayMonitor) {}
+  private record Description(
+      List<Described> domains, List<Long> relayPids, List<URI> relayMonitors) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,11 +84,16 @@ final class UpCommand implements Callable<Integer> {
         throw new IOException("Another federation is running in " + dir + "; choose a new --dir");
       }
       Files.deleteIfExists(dir.resolve("federation.json"));
-      out().printf("Starting a relay and %d nodes in %s%n", domains * NODES, dir.toAbsolutePath());
+      out()
+          .printf(
+              "Starting two relays and %d nodes in %s%n", domains * NODES, dir.toAbsolutePath());
       Layout layout = layout();
-      Layout.Shard relay = layout.relay().getFirst();
+      List<URI> monitors =
+          layout.shards().stream()
+              .map(relay -> URI.create("http://" + relay.host() + ":" + relay.monitorPort()))
+              .toList();
       try (LocalFederation federation = LocalFederation.start(layout, dir)) {
-        serve(federation, URI.create("http://" + relay.host() + ":" + relay.monitorPort()));
+        serve(federation, monitors);
       }
     }
     return 0;
@@ -95,16 +102,16 @@ final class UpCommand implements Callable<Integer> {
   private Layout layout() throws IOException {
     List<String> names = DOMAINS.subList(0, domains);
     if (basePort != 0) {
-      return Layout.monitored(names, NODES, basePort);
+      return Layout.monitored(names, NODES, RELAYS, basePort);
     }
     try {
-      return Layout.monitored(names, NODES, USUAL_BASE_PORT);
+      return Layout.monitored(names, NODES, RELAYS, USUAL_BASE_PORT);
     } catch (IOException taken) {
-      return Layout.monitored(names, NODES, 0);
+      return Layout.monitored(names, NODES, RELAYS, 0);
     }
   }
 
-  private void serve(LocalFederation federation, URI monitor)
+  private void serve(LocalFederation federation, List<URI> monitors)
       throws IOException, InterruptedException {
     String password = Secrets.readOrCreate(dir.resolve("demo.password"), 12);
     boolean resumed = false;
@@ -115,7 +122,7 @@ final class UpCommand implements Callable<Integer> {
         resumed |= !node.awaitAnswer(() -> addIfMissing(node.admin(), user));
       }
     }
-    describe(federation, users, monitor);
+    describe(federation, users, monitors);
 
     CountDownLatch stopping = new CountDownLatch(1);
     Runtime.getRuntime()
@@ -136,7 +143,9 @@ final class UpCommand implements Callable<Integer> {
           });
     }
 
-    out().printf("The relay's health and metrics are at %s/health and /metrics%n", monitor);
+    for (URI monitor : monitors) {
+      out().printf("A relay's health and metrics are at %s/health and /metrics%n", monitor);
+    }
     for (LocalDomain domain : federation.domains()) {
       out().printf("%n%s  %s%n", domain.name(), domain.urls().getFirst());
       for (User user : users) {
@@ -158,7 +167,7 @@ final class UpCommand implements Callable<Integer> {
     return missing;
   }
 
-  private void describe(LocalFederation federation, List<User> users, URI monitor)
+  private void describe(LocalFederation federation, List<User> users, List<URI> monitors)
       throws IOException {
     List<Described> described =
         federation.domains().stream()
@@ -176,7 +185,7 @@ final class UpCommand implements Callable<Integer> {
         dir.resolve("federation.json"),
         Json.MAPPER
             .writerWithDefaultPrettyPrinter()
-            .writeValueAsString(new Description(described, relayPids, monitor)));
+            .writeValueAsString(new Description(described, relayPids, monitors)));
   }
 
   private PrintWriter out() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.client.Credentials;
 import org.lattice.client.net.SignIn;
+import org.lattice.network.Addresses;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin;
@@ -83,14 +84,40 @@ class UpTest {
   }
 
   @Test
-  void itsRelayServesHealthAndMetrics() throws Exception {
+  void statusShowsEachRelayAndTheLossOfOne() throws Exception {
+    up();
+    Path config = dir.resolve("alpha.test/node0.toml");
+    var relays = config().relays().stream().map(Addresses::format).toList();
+    assertThat(Run.on(config, "status").output())
+        .containsPattern(relays.get(0) + " +0, 1, 2")
+        .containsPattern(relays.get(1) + " +0, 1, 2");
+
+    long pid = Json.MAPPER.readTree(dir.resolve("federation.json")).at("/relay_pids/0").asLong();
+    ProcessHandle relay = ProcessHandle.of(pid).orElseThrow();
+    relay.destroyForcibly();
+    relay.onExit().get();
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(Run.on(config, "status").output())
+                    .contains("not connected to the relay at " + relays.get(0))
+                    .containsPattern(relays.get(0) + " +none")
+                    .containsPattern(relays.get(1) + " +0, 1, 2"));
+  }
+
+  @Test
+  void aRelayServesHealthAndMetrics() throws Exception {
     up();
     URI monitor =
         URI.create(
-            Json.MAPPER.readTree(dir.resolve("federation.json")).get("relay_monitor").asString());
+            Json.MAPPER
+                .readTree(dir.resolve("federation.json"))
+                .at("/relay_monitors/1")
+                .asString());
 
     int firstPort = config().urls().getFirst().getPort();
-    assertThat(monitor.getPort()).as("the last of 6N+2 ports").isEqualTo(firstPort + 7);
+    assertThat(monitor.getPort()).as("the last of 6N+4 ports").isEqualTo(firstPort + 9);
     assertThat(Files.readString(dir.resolve("output"))).contains(monitor + "/health");
     try (HttpClient http = HttpClient.newHttpClient()) {
       var metrics = HttpRequest.newBuilder(monitor.resolve("/metrics")).build();

@@ -75,7 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--relay-shards",
       paramLabel = "N",
       description =
-          "Default: one for every "
+          "Of each relay. Default: one for every "
               + DOMAINS_PER_SHARD
               + " domains, and at most "
               + MOST_FOCUSED_SHARDS
@@ -154,6 +154,7 @@ public final class BenchCommand implements Callable<Integer> {
         shards > 0
             ? shards
             : Math.min(mostShards, Math.ceilDiv(domains.count(), DOMAINS_PER_SHARD)),
+        scenarioOptions.relays(plan.scenario()),
         (int) Math.ceilDiv(sockets, room));
   }
 }

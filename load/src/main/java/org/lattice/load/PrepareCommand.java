@@ -42,7 +42,11 @@ final class PrepareCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     String text = ConfigFile.readText(scenarioFile);
     var plan = new Plan(ScenarioReader.read(text, scenarioOptions.overrides()));
-    var inventory = Inventory.parse(Files.readAllLines(inventoryFile), plan.scenario().domains());
+    var inventory =
+        Inventory.parse(
+            Files.readAllLines(inventoryFile),
+            plan.scenario().domains(),
+            scenarioOptions.relays(plan.scenario()));
     RunFolder.prepare(dir, text, scenarioOptions.overrides(), inventory, basePort);
     spec.commandLine()
         .getOut()

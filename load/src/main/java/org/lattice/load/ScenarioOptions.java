@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.scenario.Cuts;
+import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Overrides;
+import org.lattice.load.scenario.Scenario;
 import org.lattice.load.support.BenchException;
+import org.lattice.node.NodeConfig;
 import picocli.CommandLine.Option;
 
 /** The options that change a run. */
@@ -69,6 +72,27 @@ final class ScenarioOptions {
       names = "--like-browsers",
       description = "Clients also share their cursors and watch their inboxes.")
   boolean likeBrowsers;
+
+  @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description = "Independent relays. Default: one more than the scenario takes down.")
+  @Nullable Integer relays;
+
+  int relays(Scenario scenario) {
+    long lost =
+        scenario.phases().stream()
+            .flatMap(phase -> phase.faults().stream())
+            .filter(Fault.RelayDown.class::isInstance)
+            .count();
+    int count = relays != null ? relays : (int) lost + 1;
+    if (count <= lost || count > NodeConfig.MOST_RELAYS) {
+      throw new BenchException(
+          "--relays must be more than the %d that the scenario takes down, and at most %d"
+              .formatted(lost, NodeConfig.MOST_RELAYS));
+    }
+    return count;
+  }
 
   Overrides overrides() {
     if ((phases != null && phases < 1) || (seconds != null && !(seconds > 0))) {

@@ -94,6 +94,22 @@ final class BenchTest {
   }
 
   @Test
+  void aRelayThatIsTakenDownStaysDownAndTheOtherCarriesOn() throws IOException {
+    Files.writeString(
+        file("scenario"),
+        OUTAGE.replace("{\"do\": \"link_down\", \"domain\": 1}", "{\"do\": \"relay_down\"}"));
+
+    bench(file("scenario"), "--report", file("report"));
+
+    JsonNode report = report();
+    assertThat(report.get("faults"))
+        .filteredOn(fault -> fault.get("target").asString().startsWith("shard-"))
+        .map(fault -> fault.get("fault").asString() + " " + fault.get("target").asString())
+        .containsExactly("kill shard-0");
+    assertThat(report.at("/phases/1/caught_up").asBoolean()).isTrue();
+  }
+
+  @Test
   void severalMachinesPlayOneScenarioAndRecordIt() throws Exception {
     List<String> hosts = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
     Files.writeString(

@@ -65,7 +65,7 @@ public final class Node {
   private final ShardHardware shardHardware;
   private final Shards shards;
   private final TcpSiblings siblings;
-  private final RelayClient relay;
+  private final List<RelayClient> relays;
   private final Replica log;
   private final Domain domain;
   private volatile boolean stopping;
@@ -106,13 +106,11 @@ public final class Node {
             keys.siblings(),
             new TcpSiblings.Members(
                 config.domain(), config.index(), addresses, config.listening().siblings()));
-    relay =
-        new RelayClient(
-            relayLoop, keys.relay(), new RelayClient.Target(config.domain(), config.relay()));
+    relays = RelayClient.dial(relayLoop, keys.relay(), config.domain(), config.relays());
     shardHardware =
         new ShardHardware(
             hardware,
-            new ShardHardware.Shared(loop, relayLoop, relay, siblings),
+            new ShardHardware.Shared(loop, relayLoop, relays, siblings),
             data,
             new ShardFolders(config.paths().data()));
     var urls = config.urls().stream().map(URI::toString).toList();
@@ -156,7 +154,7 @@ public final class Node {
     UserApi.addTo(router, loop, domain, signIn);
     AdminApi.addTo(
         router,
-        new Machinery(config, loop, domain, log, siblings, relay, server.traffic(), keys),
+        new Machinery(config, loop, domain, log, siblings, relays, server.traffic(), keys),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {

@@ -19,10 +19,11 @@ public record NodeConfig(
     String domain,
     int index,
     List<Member> nodes,
-    InetSocketAddress relay,
+    List<InetSocketAddress> relays,
     Paths paths,
     Listening listening,
     boolean faultInjection) {
+  public static final int MOST_RELAYS = 4;
 
   /** A node as its clients and its siblings reach it. */
   public record Member(URI url, InetSocketAddress address) {}
@@ -62,7 +63,7 @@ public record NodeConfig(
             domain,
             index,
             nodes,
-            file.address("relay"),
+            readRelays(file),
             new Paths(
                 file.path("data"),
                 file.path("keys", "keys"),
@@ -101,6 +102,23 @@ public record NodeConfig(
       throw file.error("nodes", "must list three nodes, or one for a trial, not " + nodes.size());
     }
     return List.copyOf(nodes);
+  }
+
+  private static List<InetSocketAddress> readRelays(ConfigFile file) throws ConfigException {
+    if (!file.has("relays")) {
+      return List.of(file.address("relay"));
+    }
+    if (file.has("relay")) {
+      throw file.error("relay", "has no use beside relays: list it there");
+    }
+    List<InetSocketAddress> relays = file.addresses("relays");
+    if (relays.isEmpty() || relays.size() > MOST_RELAYS) {
+      throw file.error("relays", "must list from 1 to " + MOST_RELAYS + " relays");
+    }
+    if (relays.stream().distinct().count() < relays.size()) {
+      throw file.error("relays", "lists a relay twice");
+    }
+    return relays;
   }
 
   private static boolean isLoopback(String host) {

@@ -15,6 +15,7 @@ import org.lattice.domain.setup.Machine;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
+import org.lattice.platform.RelayPort;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
 import org.lattice.platform.local.DataFolder;
@@ -34,7 +35,8 @@ final class ShardHardware implements Machine {
   private final List<NettyLoop> ownLoops = new ArrayList<>();
 
   /** What the node has for all of them. The root runs on {@code loop}. */
-  record Shared(NettyLoop loop, NettyLoop relayLoop, RelayClient relay, TcpSiblings siblings) {}
+  record Shared(
+      NettyLoop loop, NettyLoop relayLoop, List<RelayClient> relays, TcpSiblings siblings) {}
 
   ShardHardware(Node.Hardware hardware, Shared shared, DataFolder root, ShardFolders folders) {
     this.hardware = hardware;
@@ -65,12 +67,7 @@ final class ShardHardware implements Machine {
         hardware.storage().apply(folder.storage(), loop),
         folder.encoder(),
         shared.siblings().part(shard, loop),
-        List.of(
-            new MeteredPort(
-                loop,
-                loop.equals(shared.relayLoop())
-                    ? shared.relay()
-                    : new CrossThreadPort(loop, shared.relayLoop(), shared.relay()))),
+        relayPorts(loop),
         shard == ShardMap.ROOT ? spareCores(loop) : List.of());
   }
 
@@ -85,6 +82,14 @@ final class ShardHardware implements Machine {
     for (DataFolder folder : data.values()) {
       folder.close();
     }
+  }
+
+  private List<RelayPort> relayPorts(NettyLoop loop) {
+    NettyLoop theirs = shared.relayLoop();
+    return shared.relays().stream()
+        .map(relay -> loop.equals(theirs) ? relay : new CrossThreadPort(loop, theirs, relay))
+        .<RelayPort>map(port -> new MeteredPort(loop, port))
+        .toList();
   }
 
   private DataFolder open(int shard, NettyLoop loop) {

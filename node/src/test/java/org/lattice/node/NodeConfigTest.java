@@ -16,6 +16,8 @@ import org.lattice.platform.local.DataFolder;
 
 /** Starts from the example in docs/configuration.md. */
 class NodeConfigTest {
+  private static final String RELAY = "relay = \"relay.example.net:7000\"";
+
   @TempDir Path dir;
 
   private static String example() throws Exception {
@@ -58,6 +60,32 @@ class NodeConfigTest {
   void aMistakeIsNamedWithItsLine(String before, String after, String message) {
     assertThatThrownBy(() -> exampleWith(before, after))
         .hasMessageContaining("node.toml" + message);
+  }
+
+  @Test
+  void relaysAreOneOrAList() throws Exception {
+    assertThat(read(example()).relays())
+        .map(Addresses::format)
+        .containsExactly("relay.example.net:7000");
+    assertThat(exampleWith(RELAY, "relays = ['a.example:1', 'b.example:2']").relays())
+        .map(Addresses::format)
+        .containsExactly("a.example:1", "b.example:2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          relays = []                                  | :4: relays must list from 1 to 4
+          relays = ["a:1", "a:2", "a:3", "a:4", "a:5"] | :4: relays must list from 1 to 4
+          relays = ["a:1", "a:1"]                      | :4: relays lists a relay twice
+          relays = "a:1"                               | :4: relays must be a list
+          relay = "a:1";relays = ["b:1"]               | :4: relay has no use beside relays
+          """)
+  void aMistakeInTheRelaysIsNamed(String lines, String message) {
+    assertThatThrownBy(() -> exampleWith(RELAY, lines.replace(';', '\n')))
+        .hasMessageContaining(message);
   }
 
   @Test

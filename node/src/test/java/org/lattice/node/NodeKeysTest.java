@@ -48,7 +48,8 @@ class NodeKeysTest {
   @BeforeEach
   void deploy() throws Exception {
     var domain = new Layout.Domain("a.test", List.of(new Layout.Node("localhost", 1, 2)));
-    var layout = new Layout(List.of(domain), List.of(new Layout.Shard("localhost", 3)), false);
+    var layout =
+        new Layout(List.of(domain), List.of(List.of(new Layout.Shard("localhost", 3))), false);
     file = Deployment.write(layout, dir).nodeConfig("a.test", 0);
   }
 

@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.network.Addresses;
 import org.lattice.network.Connection;
 import org.lattice.network.Dialer;
 import org.lattice.network.Endpoint;
@@ -30,6 +32,7 @@ public final class RelayClient implements RelayPort {
 
   private final NettyLoop loop;
 
+  private final String address;
   private final Dialer dialer;
   private final Runnable writeLatest = this::writeLatest;
   private @Nullable Connection connection;
@@ -43,10 +46,23 @@ public final class RelayClient implements RelayPort {
 
   public RelayClient(NettyLoop loop, Security security, Target target) {
     this.loop = loop;
-
+    this.address = Addresses.format(target.shard());
     String greeting = Wire.NODE_GREETING + target.domain();
     dialer =
         new Endpoint(loop, security, Wire.PROTOCOL, greeting).dial(target.shard(), new Events());
+  }
+
+  /** A client for each of some independent relays. */
+  public static List<RelayClient> dial(
+      NettyLoop loop, Security security, String domain, List<InetSocketAddress> shards) {
+    return shards.stream()
+        .map(shard -> new RelayClient(loop, security, new Target(domain, shard)))
+        .toList();
+  }
+
+  /** As {@code host:port}. */
+  public String address() {
+    return address;
   }
 
   /** Why there is no connection to the relay, or null if there is one. */

@@ -76,6 +76,29 @@ class SeveralRelaysTest {
   }
 
   @Test
+  void aLeaderThatLacksOneRelayMakesWayForASiblingWithBoth() {
+    OpenConversation reader = open(ONLY.get(1));
+    relay(1).disconnect(federation.domain(HOST).leader().process());
+
+    User.type(alice, "hi");
+
+    federation.await("it arrives", ofSeconds(20), () -> isLevel(alice, reader));
+  }
+
+  @Test
+  void nobodyStepsDownForARelayThatAllHaveLost() {
+    SimulatedNode leader = federation.domain(HOST).leader();
+    long term = leader.domain().logStatus().term();
+
+    relay(0).kill();
+    federation.runFor(ofSeconds(30));
+    relay(0).restart();
+    federation.runFor(ofSeconds(30));
+
+    assertThat(leader.domain().logStatus().term()).isEqualTo(term);
+  }
+
+  @Test
   void aPeerIsSentLittleByARelayThatDoesNotReachIt() {
     OpenConversation reader = open(ONLY.get(0));
     long[] bytes = countBytes(HOST, ONLY.get(0));

@@ -5,8 +5,12 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +95,7 @@ record DomainStatus(String domain, List<Answer> nodes) {
                       "). Only the leader's apply: update them all.\n")));
     }
     describeUpgrade(text);
+    describeRelays(text);
     leader().ifPresent(leader -> describeFederation(leader, text));
     return text.toString();
   }
@@ -110,6 +115,30 @@ record DomainStatus(String domain, List<Answer> nodes) {
                       ", ",
                       "The upgrade is not finished: ",
                       ".\nAny node can still go back. Once all are upgraded, run lattice finish-upgrade.\n")));
+    }
+  }
+
+  private void describeRelays(StringBuilder text) {
+    Map<String, List<String>> connected = new LinkedHashMap<>();
+    Map<String, Long> peers = new HashMap<>();
+    for (NodeStatus status : statuses().toList()) {
+      for (NodeStatus.Relay relay : status.relays()) {
+        List<String> numbers = connected.computeIfAbsent(relay.address(), _ -> new ArrayList<>());
+        if (relay.connected()) {
+          numbers.add(String.valueOf(status.node()));
+        }
+        peers.merge(relay.address(), relay.peers(), Math::max);
+      }
+    }
+    Table table = new Table("RELAY", "CONNECTED NODES", "PEERS");
+    connected.forEach(
+        (address, numbers) ->
+            table.add(
+                address,
+                numbers.isEmpty() ? "none" : String.join(", ", numbers),
+                peers.getOrDefault(address, 0L)));
+    if (!connected.isEmpty()) {
+      text.append('\n').append(table);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.lattice.domain.lead;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
 import org.lattice.protocol.Protocols;
 
 /**
@@ -9,6 +12,7 @@ import org.lattice.protocol.Protocols;
  * @param silentMillis since it was last heard
  * @param protocol the version of the federation protocol that it last spoke
  * @param loss the share of its recent frames that lost a copy
+ * @param relays through which it is heard, by their places in this node's list
  * @param outbox our deltas that it has not answered
  * @param missing its conversations of which we know that we lack history
  * @param unsent our conversations with history that waits to be sent to it
@@ -23,6 +27,7 @@ public record PeerStatus(
     int protocol,
     double roundTripMillis,
     double loss,
+    List<Integer> relays,
     long outbox,
     int missing,
     int unsent,
@@ -30,8 +35,14 @@ public record PeerStatus(
     boolean settled,
     String lastError) {
 
+  /** Release 0.3.0 sends no {@code relays}. */
+  public PeerStatus {
+    relays = requireNonNullElse(relays, List.of());
+  }
+
   /** Of a domain whose frames are turned away. */
   public static PeerStatus rejected(String domain, String reason) {
-    return new PeerStatus(domain, false, 0, Protocols.FEDERATION, 0, 0, 0, 0, 0, 0, false, reason);
+    return new PeerStatus(
+        domain, false, 0, Protocols.FEDERATION, 0, 0, List.of(), 0, 0, 0, 0, false, reason);
   }
 }

@@ -392,6 +392,7 @@ final class Peers implements Outside, Links.Handler {
         link.protocol(),
         link.roundTripNanos() / 1e6,
         link.lossRate(),
+        link.relays(),
         outbox,
         host.subscription().missing(),
         feed.unsent(),

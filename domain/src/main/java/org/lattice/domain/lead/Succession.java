@@ -13,15 +13,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces a leader that cannot deal with other domains, because it lacks the relay or a good key.
- * It steps down only for a sibling that has had both for a while, so three nodes that are alike
- * hold no election. If the other sibling wins and is no fitter, it steps down in its turn.
+ * Replaces a leader that cannot deal with other domains, because it lacks a relay or a good key. It
+ * steps down only for a sibling that has had both for a while, so three nodes that are alike hold
+ * no election. If the other sibling wins and is no fitter, it steps down in its turn.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
 
   /** Longer than the nodes differ in noticing that the relay has gone or come back. */
   private static final long FITTER_FOR_NANOS = 2 * SECOND;
+
+  /** A leader that still has a relay may reach every peer, and reports less often. */
+  private static final long MORE_RELAYS_FOR_NANOS = 5 * SECOND;
 
   /** Longer than the nodes differ in reading a changed file. */
   private static final long UNLIKE_FOR_NANOS = 10 * SECOND;
@@ -43,6 +46,7 @@ final class Succession {
   Fitness fitness() {
     return Fitness.newBuilder()
         .setHasRelay(relays() > 0)
+        .setRelays(relays())
         .setSignerInfo(ledger.signers().own().info())
         .setProvenTimeMs(ledger.keyClock().provenMillis())
         .setKeysDigest(environment.keyring().digest())
@@ -72,8 +76,9 @@ final class Succession {
     if (!fitter) {
       fitterSinceNanos = now;
     }
-    fitter = serving && relays() > 0 && (!leaders.getHasRelay() || hasBetterKey(leaders));
-    return fitter && now - fitterSinceNanos >= FITTER_FOR_NANOS;
+    boolean unfit = !leaders.getHasRelay() || hasBetterKey(leaders);
+    fitter = serving && relays() > 0 && (unfit || hasMoreRelays(leaders));
+    return fitter && now - fitterSinceNanos >= (unfit ? FITTER_FOR_NANOS : MORE_RELAYS_FOR_NANOS);
   }
 
   /** At the leader. */
@@ -81,12 +86,19 @@ final class Succession {
     LOG.warn(
         "Stepping down: node {} has {}, and this node does not",
         sibling,
-        relays() > 0 ? "a newer signing key" : "the relay");
+        relays() == environment.relays().size() ? "a newer signing key" : "a relay");
     environment.log().stepDown();
   }
 
   private int relays() {
     return (int) environment.relays().stream().filter(RelayPort::isConnected).count();
+  }
+
+  /** Only beside the same key, so that the two reasons cannot go in a circle. */
+  private boolean hasMoreRelays(Fitness leaders) {
+    return leaders.getRelays() > 0
+        && leaders.getRelays() < relays()
+        && leaders.getSignerInfo().equals(ledger.signers().own().info());
   }
 
   /** Whether the leader's key has ended, and it lacks the files that replace it. */

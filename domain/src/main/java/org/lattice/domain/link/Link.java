@@ -2,7 +2,7 @@ package org.lattice.domain.link;
 
 import com.google.protobuf.ByteString;
 import java.util.Collections;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
@@ -164,9 +164,9 @@ public final class Link implements PeerChannel {
     return patience.slowestNanos();
   }
 
-  /** Whether the peer's frames come by that one of the node's relays. */
-  public boolean isReachedBy(int relay) {
-    return connection != null && routes.reaches(relay);
+  /** Those that reach the peer, by their places in the node's list. */
+  public List<Integer> relays() {
+    return connection == null || isLost() ? List.of() : routes.reaching();
   }
 
   public double lossRate() {
@@ -371,12 +371,6 @@ public final class Link implements PeerChannel {
       connection.repeated(sequence);
       routes.repeated(relay, sequence, loop.nanos());
     }
-  }
-
-  boolean isReachedWithout(int relay) {
-    return !isLost()
-        && IntStream.range(0, links.relays().size())
-            .anyMatch(other -> other != relay && isReachedBy(other));
   }
 
   /** Frames may have been lost, or the peer has shown a key that lets it be sent some. */

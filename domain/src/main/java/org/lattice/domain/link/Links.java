@@ -211,7 +211,7 @@ public final class Links implements PeerChannels {
   private void reconnected(int relay) {
     for (Link link : List.copyOf(links.values())) {
       // A link that another relay has kept up finds this one again by itself.
-      if (!link.isReachedWithout(relay)) {
+      if (link.relays().stream().allMatch(other -> other == relay)) {
         greet(link.peer());
         link.check();
       }

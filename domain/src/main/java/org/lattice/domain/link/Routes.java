@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.RelayPort;
 
@@ -96,8 +97,8 @@ final class Routes {
     tryAll(now);
   }
 
-  boolean reaches(int relay) {
-    return routes[relay].reaches();
+  List<Integer> reaching() {
+    return IntStream.range(0, routes.length).filter(i -> routes[i].reaches()).boxed().toList();
   }
 
   /** Whether this node lists several relays. */

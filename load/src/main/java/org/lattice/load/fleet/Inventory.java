@@ -24,23 +24,26 @@ import org.lattice.node.launch.Layout;
  *
  * @param nodes those of the real domains
  * @param standIns the processes that share the other domains among them
+ * @param relays how many independent ones divide the shards among them, in order
  * @param unsupervised machines whose nodes someone else starts, so that the run outlives them
  */
 public record Inventory(
     List<String> nodes,
     List<String> standIns,
     List<String> shards,
+    int relays,
     List<String> workers,
     List<String> unsupervised) {
   private static final Splitter WORDS = Splitter.on(Pattern.compile("\\s+")).omitEmptyStrings();
 
   /** Reads lines of {@code ROLE HOST [COUNT]}. */
-  public static Inventory parse(List<String> lines, Scenario.Domains domains) {
+  public static Inventory parse(List<String> lines, Scenario.Domains domains, int relays) {
     var inventory =
         new Inventory(
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            relays,
             new ArrayList<>(),
             new ArrayList<>());
     Map<String, List<String>> roles =
@@ -78,6 +81,11 @@ public record Inventory(
     if (inventory.shards.isEmpty() || inventory.workers.isEmpty()) {
       throw new BenchException("the inventory needs a relay line and a load line");
     }
+    if (inventory.shards.size() % relays != 0) {
+      throw new BenchException(
+          "the inventory's %d relay shards cannot be divided among %d relays"
+              .formatted(inventory.shards.size(), relays));
+    }
     if (inventory.standIns.isEmpty() != domains.standIns().isEmpty()) {
       throw new BenchException(
           "the inventory needs a stand-ins line if, and only if, --focus leaves out a domain");
@@ -86,11 +94,12 @@ public record Inventory(
   }
 
   public static Inventory onOneMachine(
-      String host, int nodes, int standIns, int shards, int workers) {
+      String host, int nodes, int standIns, int shardsEach, int relays, int workers) {
     return new Inventory(
         Collections.nCopies(nodes, host),
         Collections.nCopies(standIns, host),
-        Collections.nCopies(shards, host),
+        Collections.nCopies(shardsEach * relays, host),
+        relays,
         Collections.nCopies(workers, host),
         List.of());
   }
@@ -107,6 +116,10 @@ public record Inventory(
 
   public int portCount(Scenario.Domains domains) {
     return 1 + 2 * (nodes.size() + domains.standIns().size()) + shards.size();
+  }
+
+  public int shardsEach() {
+    return shards.size() / relays;
   }
 
   /** The domains that one of the stand-ins' processes runs. */
@@ -148,6 +161,6 @@ public record Inventory(
     for (String host : shards) {
       relay.add(new Layout.Shard(host, port++));
     }
-    return new Layout(placed, relay, true);
+    return new Layout(placed, Lists.partition(relay, shardsEach()), true);
   }
 }

@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * configuration and keys. It is written once, copied to each machine, and only read from then on.
  */
 public record RunFolder(Path dir, Manifest manifest, Scenario scenario) {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final String MANIFEST = "run.json";
 
   /** {@code secret} gives the accounts' tokens. {@code scenario} is the text of its file. */

@@ -30,6 +30,7 @@ final class Faults {
   private final RunClock clock;
   private final List<AppliedFault> applied = new CopyOnWriteArrayList<>();
   private final Set<String> downLinks = new HashSet<>();
+  private int relaysDown;
 
   Faults(Scenario scenario, Processes processes, RunClock clock) {
     this.scenario = scenario;
@@ -87,16 +88,24 @@ final class Faults {
               node -> note(node.restart(restart.disk()), "restart_" + restart.disk(), node));
       case Fault.Heal heal -> {
         Parallel.forEach(nodesOf(heal), node -> note(node.heal(), "heal", node));
-        Parallel.forEach(processes.shards, shard -> shard.control().heal(namesOf(heal)));
+        Parallel.forEach(shardsUp(), shard -> shard.control().heal(namesOf(heal)));
         namesOf(heal).stream().filter(downLinks::remove).forEach(name -> noteLink("link_up", name));
       }
       case Fault.LinkDown down -> {
-        Parallel.forEach(
-            processes.shards, shard -> shard.control().linkDown(namesOf(down), down.hold()));
+        Parallel.forEach(shardsUp(), shard -> shard.control().linkDown(namesOf(down), down.hold()));
         downLinks.addAll(namesOf(down));
         namesOf(down).forEach(name -> noteLink(down.hold() ? "link_held" : "link_down", name));
       }
-      case Fault.RelayRestart _ -> Parallel.forEach(processes.shards, this::restartRelay);
+      case Fault.RelayRestart _ -> Parallel.forEach(shardsUp(), this::restartRelay);
+      case Fault.RelayDown _ -> {
+        Parallel.forEach(
+            processes.shards.stream().filter(shard -> shard.relay() == relaysDown).toList(),
+            shard -> {
+              shard.killForGood();
+              note("kill", shard.child().name());
+            });
+        relaysDown++;
+      }
     }
   }
 
@@ -122,6 +131,10 @@ final class Faults {
     };
   }
 
+  private List<Shard> shardsUp() {
+    return processes.shards.stream().filter(shard -> shard.relay() >= relaysDown).toList();
+  }
+
   private void restartRelay(Shard shard) throws IOException, InterruptedException {
     shard.kill();
     note("kill", shard.child().name());
@@ -142,7 +155,7 @@ final class Faults {
   }
 
   private void noteLink(String what, String domain) {
-    if (!processes.shards.isEmpty()) {
+    if (!shardsUp().isEmpty()) {
       note(what, domain);
     }
   }

@@ -123,10 +123,13 @@ final class Processes {
     Path config = copied(deployment.shardConfig(index));
     var child = new Child(name, ManagedProcess.relay(config, flags(name, List.of())));
     RelayConfig relay = RelayConfig.read(config);
+    int each = run.inventory().shardsEach();
     shards.add(
         new Shard(
+            index / each,
             child,
-            () -> new RelayControl(relay.shards().addresses().get(index), relay.security())));
+            () ->
+                new RelayControl(relay.shards().addresses().get(index % each), relay.security())));
   }
 
   /** Workers that share their machine with nodes leave them half of its cores. */

@@ -15,14 +15,22 @@ import org.lattice.relay.fault.LinkDelays;
 
 /** A relay shard on this machine. It remembers its impairment and downed links across a restart. */
 final class Shard {
+  private final int relay;
   private final Child child;
   private final Supplier<RelayControl> dial;
   private @Nullable RelayControl control;
   private RelayUse earlierLives = RelayUse.NONE;
+  private volatile boolean gone;
 
-  Shard(Child child, Supplier<RelayControl> dial) {
+  Shard(int relay, Child child, Supplier<RelayControl> dial) {
+    this.relay = relay;
     this.child = child;
     this.dial = dial;
+  }
+
+  /** The number of the relay that it is part of. */
+  int relay() {
+    return relay;
   }
 
   Child child() {
@@ -59,6 +67,9 @@ final class Shard {
   }
 
   RelayUse use() throws IOException {
+    if (gone) {
+      return earlierLives;
+    }
     var stats = control().stats();
     return earlierLives.plus(
         new RelayUse(stats.getAcceptedBytes(), stats.getAcceptedFrames(), stats.getDroppedMap()));
@@ -67,5 +78,11 @@ final class Shard {
   void kill() throws IOException {
     earlierLives = use();
     child.kill();
+  }
+
+  void killForGood() throws IOException {
+    kill();
+    gone = true;
+    hangUp();
   }
 }

@@ -10,7 +10,7 @@ import org.lattice.load.scenario.Scenario;
 final class Departures {
   private Departures() {}
 
-  static List<String> of(Overrides overrides, Scenario scenario, int nodeCores) {
+  static List<String> of(Overrides overrides, Scenario scenario, int relays, int nodeCores) {
     var departures = new ArrayList<String>();
     int standIns = scenario.domains().standIns().size();
     if (standIns > 0) {
@@ -35,6 +35,9 @@ final class Departures {
     }
     if (cuts.history() != null) {
       departures.add("rehearsal: histories cut to " + cuts.history() + " deltas");
+    }
+    if (relays > 1) {
+      departures.add("there were " + relays + " independent relays");
     }
     if (nodeCores > 0) {
       departures.add("each real node was pinned to " + nodeCores + " cores");

@@ -40,6 +40,7 @@ import org.lattice.load.support.Folders;
 public final class Merge {
   private final Scenario scenario;
   private final Overrides overrides;
+  private final int relays;
   private final List<WorkerResult> workers;
   private final List<MachineResult> machines;
   private final Timeline timeline;
@@ -47,6 +48,7 @@ public final class Merge {
   private Merge(RunFolder run, List<WorkerResult> workers, List<MachineResult> machines) {
     scenario = run.scenario();
     overrides = run.manifest().overrides();
+    relays = run.inventory().relays();
     this.workers = workers;
     this.machines = machines;
     timeline = new Timeline(scenario.phases().size());
@@ -109,6 +111,7 @@ public final class Merge {
         Departures.of(
             overrides,
             scenario,
+            relays,
             machines.stream().mapToInt(MachineResult::nodeCores).max().orElse(0)),
         scenario.seed(),
         promises,

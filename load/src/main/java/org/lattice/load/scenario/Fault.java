@@ -18,6 +18,9 @@ public sealed interface Fault {
 
   record RelayRestart() implements Fault {}
 
+  /** Kills the first relay that is still up, for good. */
+  record RelayDown() implements Fault {}
+
   enum Blow {
     KILL,
     PAUSE,

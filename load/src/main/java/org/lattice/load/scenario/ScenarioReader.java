@@ -27,7 +27,8 @@ public final class ScenarioReader {
     LINK_DOWN,
     HEAL,
     RESTART,
-    RELAY_RESTART
+    RELAY_RESTART,
+    RELAY_DOWN
   }
 
   private final Overrides overrides;
@@ -189,6 +190,7 @@ public final class ScenarioReader {
       case HEAL -> new Fault.Heal(target(fields));
       case RESTART -> new Fault.Restart(target(fields), fields.choice("disk", Fault.Disk.class));
       case RELAY_RESTART -> new Fault.RelayRestart();
+      case RELAY_DOWN -> new Fault.RelayDown();
     };
   }
 

@@ -20,7 +20,7 @@ final class InventoryTest {
     assertThat(inventory.machines()).containsExactlyInAnyOrder("a", "b", "c", "d");
     assertThat(layout.domains().getFirst().nodes())
         .containsExactly(new Layout.Node("a", 7001, 7002), new Layout.Node("b", 7003, 7004));
-    assertThat(layout.relay()).containsExactly(new Layout.Shard("c", 7009));
+    assertThat(layout.shards()).containsExactly(new Layout.Shard("c", 7009));
     assertThat(inventory.portCount(DOMAINS)).isEqualTo(10);
   }
 
@@ -33,6 +33,17 @@ final class InventoryTest {
   }
 
   @Test
+  void relaysDivideTheShardsInOrder() {
+    List<String> lines = List.of("node a 4", "relay b 2", "relay c 2", "load d");
+
+    assertThat(Inventory.parse(lines, DOMAINS, 2).layout(DOMAINS, 7000).relays())
+        .map(relay -> relay.stream().map(Layout.Shard::host).toList())
+        .hasToString("[[b, b], [c, c]]");
+    assertThatThrownBy(() -> Inventory.parse(lines, DOMAINS, 3))
+        .hasMessageContaining("cannot be divided among 3");
+  }
+
+  @Test
   void saysWhatIsWrong() {
     assertThatThrownBy(() -> parse("node a 4\nrealy b")).hasMessageContaining("line 2");
     assertThatThrownBy(() -> parse("node a 3")).hasMessageContaining("has 4 nodes");
@@ -40,7 +51,7 @@ final class InventoryTest {
   }
 
   private static Inventory parse(String text) {
-    return Inventory.parse(text.lines().toList(), DOMAINS);
+    return Inventory.parse(text.lines().toList(), DOMAINS, 1);
   }
 
   @Test
@@ -48,13 +59,13 @@ final class InventoryTest {
     var domains = new Scenario.Domains(4, 3, 10, 0, new Focus(List.of(1), 2));
     Inventory inventory =
         Inventory.parse(
-            List.of("node a 3", "stand-ins b", "stand-ins c", "relay d", "load d"), domains);
+            List.of("node a 3", "stand-ins b", "stand-ins c", "relay d", "load d"), domains, 1);
 
     assertThat(inventory.layout(domains, 7000).domains())
         .map(domain -> domain.nodes().stream().map(Layout.Node::host).toList())
         .hasToString("[[b], [a, a, a], [c], [b]]");
     assertThat(inventory.machines()).containsExactly("a", "b", "c", "d");
-    assertThatThrownBy(() -> Inventory.parse(List.of("node a 3", "relay d", "load d"), domains))
+    assertThatThrownBy(() -> Inventory.parse(List.of("node a 3", "relay d", "load d"), domains, 1))
         .hasMessageContaining("stand-ins");
   }
 }

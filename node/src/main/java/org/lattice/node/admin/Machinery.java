@@ -1,5 +1,6 @@
 package org.lattice.node.admin;
 
+import java.util.List;
 import org.lattice.domain.Domain;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.NodeConfig;
@@ -16,6 +17,6 @@ public record Machinery(
     Domain domain,
     Replica log,
     TcpSiblings siblings,
-    RelayClient relay,
+    List<RelayClient> relays,
     Traffic traffic,
     NodeKeys keys) {}

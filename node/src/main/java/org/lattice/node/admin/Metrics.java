@@ -43,6 +43,7 @@ final class Metrics implements Router.Handler {
     addDomain(page, status);
     addLoop(page, node.loop());
     page.addFormatted(MeterText.of(node.loop().meters()));
+    addRelays(page, status.relays());
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(
@@ -85,6 +86,12 @@ final class Metrics implements Router.Handler {
         "lattice_loop_busy_seconds_total", "How long the loop had work.", loop.busyNanos() / 1e9);
   }
 
+  private static void addRelays(MetricsPage page, List<NodeStatus.Relay> relays) {
+    var byRelay = page.by("relay", relays, NodeStatus.Relay::address);
+    byRelay.add("lattice_connected_to_relay", "1 if the node is.", r -> r.connected() ? 1 : 0);
+    byRelay.add("lattice_peers_by_relay", "Heard through it.", NodeStatus.Relay::peers);
+  }
+
   private void addPeers(MetricsPage page, List<PeerStatus> all) {
     var peers = all.stream().filter(peer -> node.keys().welcomes(peer.domain())).toList();
     var byPeer = page.by("peer", peers, PeerStatus::domain);
@@ -93,6 +100,7 @@ final class Metrics implements Router.Handler {
         "lattice_peer_round_trip_seconds", "Through the relay.", p -> p.roundTripMillis() / 1000);
     byPeer.add(
         "lattice_peer_silent_seconds", "Since it was last heard.", p -> p.silentMillis() / 1000.0);
+    byPeer.add("lattice_peer_relays", "Through which it is heard.", p -> p.relays().size());
     byPeer.add("lattice_peer_protocol", "The version that it speaks.", PeerStatus::protocol);
     byPeer.add(
         "lattice_peer_unsent",

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.monitor.Problem;
 import org.lattice.node.Release;
+import org.lattice.relay.RelayClient;
 import org.lattice.replication.Replica;
 
 /**
@@ -17,6 +19,7 @@ import org.lattice.replication.Replica;
  * @param release null from a node of 0.3.0 or before
  * @param upgrading whether the domain still writes an earlier release's formats
  * @param leader -1 if the node knows of none
+ * @param relayConnected to any of its relays
  * @param problems what an operator should look into
  * @param saveWaitSeconds by host, the longest that an edit has waited in the last 15 to 30 seconds
  * @param keysDigest of the signing keys and trust files, which should be the same on every node
@@ -34,6 +37,7 @@ public record NodeStatus(
     boolean leading,
     boolean serving,
     boolean relayConnected,
+    List<Relay> relays,
     String state,
     List<String> problems,
     Map<String, Double> saveWaitSeconds,
@@ -46,8 +50,16 @@ public record NodeStatus(
     List<String> untrusted,
     List<String> split) {
 
-  /** Release 0.2.0 sends no {@code split}. */
+  /**
+   * One of the node's relays.
+   *
+   * @param peers how many are heard through it; 0 unless the node leads
+   */
+  public record Relay(String address, boolean connected, long peers) {}
+
+  /** Release 0.2.0 sends no {@code split}, and 0.3.0 no {@code relays}. */
   public NodeStatus {
+    relays = requireNonNullElse(relays, List.of());
     split = requireNonNullElse(split, List.of());
   }
 
@@ -62,7 +74,8 @@ public record NodeStatus(
         status.log().leader(),
         status.log().leading(),
         status.log().serving(),
-        node.relay().problem() == null,
+        node.relays().stream().anyMatch(RelayClient::isConnected),
+        relays(node.relays(), status.peers()),
         status.log().state(),
         problems.in(status).stream().map(Problem::text).toList(),
         problems.saveWaitSeconds(),
@@ -74,5 +87,16 @@ public record NodeStatus(
         status.unreported(),
         status.untrusted(),
         node.domain().divergedConversations());
+  }
+
+  private static List<Relay> relays(List<RelayClient> clients, List<PeerStatus> peers) {
+    return IntStream.range(0, clients.size())
+        .mapToObj(
+            i ->
+                new Relay(
+                    clients.get(i).address(),
+                    clients.get(i).isConnected(),
+                    peers.stream().filter(peer -> peer.relays().contains(i)).count()))
+        .toList();
   }
 }

@@ -15,6 +15,7 @@ import org.lattice.domain.service.Services;
 import org.lattice.network.monitor.Problem;
 import org.lattice.network.monitor.ProblemLog;
 import org.lattice.protocol.Protocols;
+import org.lattice.relay.RelayClient;
 
 /** What an operator should look into. The status, the metrics and the log all get this one list. */
 final class Problems {
@@ -102,9 +103,12 @@ final class Problems {
         problems.add(new Problem("not connected to node " + sibling, ""));
       }
     }
-    String relay = node.relay().problem();
-    if (relay != null) {
-      problems.add(new Problem("not connected to the relay", relay));
+    for (RelayClient relay : node.relays()) {
+      String why = relay.problem();
+      if (why != null) {
+        String which = node.relays().size() > 1 ? " at " + relay.address() : "";
+        problems.add(new Problem("not connected to the relay" + which, why));
+      }
     }
   }
 

@@ -22,8 +22,11 @@ public record Deployment(Path dir) {
     Deployment deployment = new Deployment(dir);
     List<String> names = layout.domains().stream().map(Layout.Domain::name).toList();
     FederationFolders.generate(deployment.keys(), names, layout.nodeHosts());
-    for (int shard = 0; shard < layout.relay().size(); shard++) {
-      save(deployment.shardConfig(shard), shardText(layout, shard));
+    int number = 0;
+    for (int relay = 0; relay < layout.relays().size(); relay++) {
+      for (int shard = 0; shard < layout.relays().get(relay).size(); shard++) {
+        save(deployment.shardConfig(number++), shardText(layout, relay, shard));
+      }
     }
     for (int domain = 0; domain < names.size(); domain++) {
       for (int node = 0; node < layout.domains().get(domain).nodes().size(); node++) {
@@ -49,7 +52,11 @@ public record Deployment(Path dir) {
 
   private static String nodeText(Layout layout, int domainIndex, int index) {
     Layout.Domain domain = layout.domains().get(domainIndex);
-    Layout.Shard shard = layout.relay().get(layout.shardOf(domainIndex));
+    List<Layout.Shard> shards =
+        layout.relays().stream().map(relay -> relay.get(domainIndex % relay.size())).toList();
+    // The release before reads only the first form.
+    String relays =
+        shards.size() == 1 ? "relay = " + quoted(shards) : "relays = [" + quoted(shards) + "]";
     StringBuilder text =
         new StringBuilder(
             """
@@ -57,7 +64,7 @@ public record Deployment(Path dir) {
             node = %s
             data = "data%s"
             keys = %s
-            relay = %s
+            %s
             tls = %s
             fault_injection = %s
             """
@@ -66,7 +73,7 @@ public record Deployment(Path dir) {
                     index,
                     index,
                     quote("../keys/" + domain.name()),
-                    quote(HostAndPort.fromParts(shard.host(), shard.port())),
+                    relays,
                     layout.tls(),
                     layout.faultInjection()));
     String scheme = layout.tls() ? "https://" : "http://";
@@ -80,13 +87,10 @@ public record Deployment(Path dir) {
     return text.toString();
   }
 
-  private static String shardText(Layout layout, int index) {
-    String shards =
-        layout.relay().stream()
-            .map(shard -> quote(HostAndPort.fromParts(shard.host(), shard.port())))
-            .collect(joining(", "));
-    StringBuilder text = new StringBuilder("shards = [" + shards + "]\nrun = [" + index + "]\n");
-    Layout.Shard own = layout.relay().get(index);
+  private static String shardText(Layout layout, int relay, int index) {
+    List<Layout.Shard> shards = layout.relays().get(relay);
+    var text = new StringBuilder("shards = [" + quoted(shards) + "]\nrun = [" + index + "]\n");
+    Layout.Shard own = shards.get(index);
     if (own.monitorPort() != 0) {
       text.append("monitor = ")
           .append(quote(HostAndPort.fromParts(own.host(), own.monitorPort())))
@@ -96,16 +100,22 @@ public record Deployment(Path dir) {
       text.append("keys = \"../keys/relay\"\n");
     }
     if (layout.faultInjection()) {
-      text.append("\n[faults]\nallow = true\nremember_in = \"faults\"\n");
+      text.append("\n[faults]\nallow = true\nremember_in = \"faults" + relay + "\"\n");
     }
     text.append("\n[placement]\n");
     for (int domain = 0; domain < layout.domains().size(); domain++) {
       text.append(quote(layout.domains().get(domain).name()))
           .append(" = ")
-          .append(layout.shardOf(domain))
+          .append(domain % shards.size())
           .append('\n');
     }
     return text.toString();
+  }
+
+  private static String quoted(List<Layout.Shard> shards) {
+    return shards.stream()
+        .map(shard -> quote(HostAndPort.fromParts(shard.host(), shard.port())))
+        .collect(joining(", "));
   }
 
   private static void save(Path file, String text) throws IOException {

@@ -1,5 +1,6 @@
 package org.lattice.node.launch;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +11,10 @@ import org.lattice.network.Ports;
 /**
  * Where each process of a federation listens.
  *
+ * @param relays each independent relay's shards
  * @param faultInjection whether the admin API may cut a node off from its siblings
  */
-public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjection) {
+public record Layout(List<Domain> domains, List<List<Shard>> relays, boolean faultInjection) {
   private static final String LOOPBACK = "127.0.0.1";
 
   /** One organisation's server. */
@@ -36,17 +38,19 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
    */
   public static Layout loopback(List<String> names, int nodes, int shards, int basePort)
       throws IOException {
-    return loopback(names, nodes, shards, basePort, false);
+    return loopback(names, nodes, 1, shards, basePort, false);
   }
 
-  /** The same with one relay shard, which serves its health and metrics on the next port. */
-  public static Layout monitored(List<String> names, int nodes, int basePort) throws IOException {
-    return loopback(names, nodes, 1, basePort, true);
+  /** The same with relays of one shard, which serve their health and metrics on the last ports. */
+  public static Layout monitored(List<String> names, int nodes, int relays, int basePort)
+      throws IOException {
+    return loopback(names, nodes, relays, 1, basePort, true);
   }
 
   private static Layout loopback(
-      List<String> names, int nodes, int shards, int basePort, boolean monitors)
+      List<String> names, int nodes, int relays, int shardsEach, int basePort, boolean monitors)
       throws IOException {
+    int shards = relays * shardsEach;
     int total = names.size() * nodes;
     int count = 2 * total + (monitors ? 2 : 1) * shards;
     int base = basePort == 0 ? Ports.freeRange(count) : basePort;
@@ -63,20 +67,20 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
                   .mapToObj(port -> new Node(LOOPBACK, port, port + total))
                   .toList()));
     }
-    List<Shard> relay =
+    List<Shard> all =
         IntStream.range(base + 2 * total, base + 2 * total + shards)
             .mapToObj(port -> new Shard(LOOPBACK, port, monitors ? port + shards : 0))
             .toList();
-    return new Layout(List.copyOf(domains), relay, false);
+    return new Layout(List.copyOf(domains), Lists.partition(all, shardsEach), false);
   }
 
   public Layout withFaultInjection() {
-    return new Layout(domains, relay, true);
+    return new Layout(domains, relays, true);
   }
 
   /** Plain text is for a federation that is all on 127.0.0.1. */
   public boolean tls() {
-    return !Stream.concat(nodeHosts().stream(), relay.stream().map(Shard::host))
+    return !Stream.concat(nodeHosts().stream(), shards().stream().map(Shard::host))
         .allMatch(LOOPBACK::equals);
   }
 
@@ -84,7 +88,8 @@ public record Layout(List<Domain> domains, List<Shard> relay, boolean faultInjec
     return domains.stream().flatMap(d -> d.nodes().stream()).map(Node::host).distinct().toList();
   }
 
-  int shardOf(int domain) {
-    return domain % relay.size();
+  /** Those of all relays, in the order in which their files are numbered. */
+  public List<Shard> shards() {
+    return relays.stream().flatMap(List::stream).toList();
   }
 }

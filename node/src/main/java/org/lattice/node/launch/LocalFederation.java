@@ -31,7 +31,7 @@ public final class LocalFederation implements AutoCloseable {
   }
 
   private LocalFederation(Layout layout, Deployment deployment) throws IOException {
-    for (int shard = 0; shard < layout.relay().size(); shard++) {
+    for (int shard = 0; shard < layout.shards().size(); shard++) {
       relay.add(ManagedProcess.relay(deployment.shardConfig(shard), List.of()));
     }
     List<String> sharing =
@@ -46,7 +46,7 @@ public final class LocalFederation implements AutoCloseable {
     }
   }
 
-  /** Returns once every node serves clients and has reached the relay. */
+  /** Returns once every node serves clients and has reached every relay. */
   public static LocalFederation start(Options options) throws IOException, InterruptedException {
     Layout layout = Layout.loopback(options.domains(), options.nodes(), 1, 0);
     return start(options.faultInjection() ? layout.withFaultInjection() : layout, options.dir());

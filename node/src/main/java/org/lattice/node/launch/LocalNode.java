@@ -52,7 +52,12 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
   }
 
   void awaitRelay(List<ManagedProcess> needed) throws IOException, InterruptedException {
-    await(admin::status, NodeStatus::relayConnected, needed);
+    await(
+        admin::status,
+        status ->
+            status.relayConnected()
+                && status.relays().stream().allMatch(NodeStatus.Relay::connected),
+        needed);
   }
 
   /** Repeats a call until the node serves it. On a busy machine, one that was ready may pause. */

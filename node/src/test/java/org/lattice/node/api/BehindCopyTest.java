@@ -29,7 +29,8 @@ class BehindCopyTest {
     try (LocalFederation federation = LocalFederation.start(options);
         var relay =
             new RelayControl(
-                federation.nodes().getFirst().config().relay(), Security.loopbackOnly())) {
+                federation.nodes().getFirst().config().relays().getFirst(),
+                Security.loopbackOnly())) {
       LocalDomain b = federation.domain("b.test");
       Program alice = Program.signUp(federation.domain("a.test"), "alice");
       Program bob = Program.signUp(b, "bob");

@@ -41,7 +41,8 @@ class SilentHostTest {
         .ok();
     bob.await(PAD, 1);
     try (var relay =
-        new RelayControl(federation.nodes().getFirst().config().relay(), Security.loopbackOnly())) {
+        new RelayControl(
+            federation.nodes().getFirst().config().relays().getFirst(), Security.loopbackOnly())) {
       relay.linkDown(List.of("a.test"), false);
     }
   }

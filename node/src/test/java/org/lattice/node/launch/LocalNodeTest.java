@@ -34,7 +34,7 @@ class LocalNodeTest {
     server.start();
     var only = new Layout.Node(HOST, server.getAddress().getPort(), 1);
     var domain = new Layout.Domain("a.test", List.of(only));
-    var layout = new Layout(List.of(domain), List.of(new Layout.Shard(HOST, 2)), false);
+    var layout = new Layout(List.of(domain), List.of(List.of(new Layout.Shard(HOST, 2))), false);
     node = LocalNode.of(Deployment.write(layout, dir).nodeConfig("a.test", 0), List.of());
   }
 
