@@ -48,7 +48,7 @@ class InnerLinkTest extends ShardStory {
   }
 
   @Test
-  void aShardThatTheHomeCannotHearHoldsBackThePositionAndNothingElse() {
+  void aShardThatCannotHearTheHomeHoldsBackThePositionAndNothingElse() {
     OpenConversation cutOff = start(idIn(RIGHT, 0), BOB);
     OpenConversation heard = start(idIn(LEFT, 0), BOB);
     OpenConversation bobs = federation.user(BOB).open(heard.id());
@@ -56,12 +56,14 @@ class InnerLinkTest extends ShardStory {
     Runnable reconnect = deafen(RIGHT, INNER_CHANNEL);
     federation.runFor(Duration.ofSeconds(10));
     Position before = positionOfBob();
+    long connections = connectionsMade();
     User.type(cutOff, "x");
     User.type(heard, "y");
     awaitText(bobs, ">y");
     federation.runFor(Duration.ofSeconds(10));
 
     assertThat(positionOfBob()).isEqualTo(before);
+    assertThat(connectionsMade()).isEqualTo(connections);
     reconnect.run();
   }
 
@@ -102,6 +104,10 @@ class InnerLinkTest extends ShardStory {
     federation.await(
         "both are renewed",
         () -> ids.stream().allMatch(id -> rowOfBob(Keys.RENEWED_HEAD.of(id)).length > 0));
+  }
+
+  private long connectionsMade() {
+    return sharded.leader().process().meters().counter("link_connections", "").value();
   }
 
   private Position positionOfBob() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.host.Publisher;
+import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.InnerProto.Carried;
@@ -120,8 +121,9 @@ final class Crossing {
     if (packet.hasSubscribe() || packet.getListLimit() > 0) {
       legs.forEach(this::allowPage);
     }
-    if (packet.getHeadRequestsCount() > 0) {
-      renewing = new RenewedHeads(link.packetNumber(), packet.getHeadRequestsCount(), legs.size());
+    int heads = packet.getHeadRequestsCount();
+    if (heads > 0 && heads <= SignerGate.MOST_PER_PACKET) {
+      renewing = new RenewedHeads(link.packetNumber(), heads, legs.size());
       legs.forEach(leg -> routing.to(leg).addAllHeadRequests(packet.getHeadRequestsList()));
     }
   }

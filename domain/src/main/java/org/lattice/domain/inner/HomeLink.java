@@ -218,6 +218,7 @@ public final class HomeLink implements PeerChannels {
           new InnerSession(
               term.loop(), neighbours.inner(), address, batch.getSession(), this::stamp);
       callMembers();
+      session.send();
     }
     if (session == null || session.address != address || session.id != batch.getSession()) {
       return;

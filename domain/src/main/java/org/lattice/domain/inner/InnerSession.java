@@ -27,6 +27,9 @@ final class InnerSession {
 
   private static final int BATCH_BYTES = 1 << 20;
 
+  /** Well below what the mesh queues before it drops messages, which would end the session. */
+  private static final long BEHIND_BYTES = 8 << 20;
+
   final int address;
   final long id;
   private final Siblings mesh;
@@ -36,6 +39,9 @@ final class InnerSession {
   private int nextBytes;
   private long sent;
   private long received;
+  private long addedBytes;
+  private long receivedBytes;
+  private long deliveredBytes;
   private int silentTicks;
   private boolean over;
 
@@ -63,6 +69,11 @@ final class InnerSession {
     return over;
   }
 
+  /** Whether so much awaits the other end that whatever a peer repeats should be dropped. */
+  boolean isBehind() {
+    return addedBytes - deliveredBytes > BEHIND_BYTES;
+  }
+
   void end() {
     over = true;
   }
@@ -74,6 +85,7 @@ final class InnerSession {
     Event event = builder.build();
     next.addEvents(event);
     nextBytes += event.getSerializedSize();
+    addedBytes += event.getSerializedSize();
     if (nextBytes >= BATCH_BYTES) {
       send();
     } else {
@@ -93,13 +105,15 @@ final class InnerSession {
       return false;
     }
     received++;
+    receivedBytes += batch.getEventsList().stream().mapToLong(Event::getSerializedSize).sum();
+    deliveredBytes = batch.getReceivedBytes();
     silentTicks = 0;
     return true;
   }
 
   void send() {
     if (!over) {
-      stamp.accept(next.setSession(id).setNumber(++sent));
+      stamp.accept(next.setSession(id).setNumber(++sent).setReceivedBytes(receivedBytes));
       mesh.send(address, Inner.newBuilder().setBatch(next).build().toByteArray());
     }
     next = Batch.newBuilder();

@@ -51,6 +51,9 @@ public final class Junction {
   /** By their first keys. They do not overlap. */
   private final TreeMap<Long, HostedShard> shards = new TreeMap<>();
 
+  /** By address, those that have been sent a first batch, and have yet to answer it. */
+  private final Map<Integer, HostedShard> welcomed = new HashMap<>();
+
   private final Map<Long, Crossing> byNumber = new LinkedHashMap<>();
   private final Map<String, Crossing> byPeer = new HashMap<>();
   private final Set<String> loggedMembers = new HashSet<>();
@@ -166,6 +169,7 @@ public final class Junction {
     if (inner.hasHello()) {
       greet(address, inner.getHello());
     } else if (inner.hasBatch()) {
+      admitIfWelcomed(address, inner.getBatch().getSession());
       HostedShard shard = find(address, inner.getBatch().getSession());
       if (shard != null && shard.session.takes(inner.getBatch())) {
         receive(shard, inner.getBatch());
@@ -184,27 +188,43 @@ public final class Junction {
   }
 
   private void greet(int address, Hello hello) {
-    if (find(address, hello.getSession()) != null
-        || find(address, hello.getOffer()) != null
-        || shards.values().stream().anyMatch(shard -> shard.outranks(hello))) {
+    if (find(address, hello.getSession()) != null || find(address, hello.getOffer()) != null) {
       return;
     }
-    long first = hello.getHolding().getFrom();
-    InnerSession session =
-        new InnerSession(
-            term.loop(),
-            neighbours.inner(),
-            address,
-            hello.getOffer(),
-            batch -> stamp(first, batch));
-    HostedShard added = new HostedShard(hello, session);
-    shards.values().stream()
-        .filter(shard -> shard.overlaps(added.keys))
-        .forEach(shard -> shard.session.end());
-    dropEnded();
-    shards.put(first, added);
-    session.send();
-    restart.within(epoch() == null ? ABSENCE_NANOS : 0);
+    HostedShard shard = welcomed.get(address);
+    if (shard == null || shard.session.id != hello.getOffer()) {
+      long first = hello.getHolding().getFrom();
+      Consumer<Batch.Builder> stamp = batch -> stamp(first, batch);
+      shard =
+          new HostedShard(
+              hello,
+              new InnerSession(term.loop(), neighbours.inner(), address, hello.getOffer(), stamp));
+    }
+    if (!isOutranked(hello)) {
+      welcomed.put(address, shard);
+      shard.session.send();
+    }
+  }
+
+  /** A shard that is heard but cannot hear would otherwise restart the connections for ever. */
+  private void admitIfWelcomed(int address, long session) {
+    HostedShard added = welcomed.get(address);
+    if (added == null || added.session.id != session) {
+      return;
+    }
+    welcomed.remove(address);
+    if (!isOutranked(added.hello)) {
+      shards.values().stream()
+          .filter(shard -> shard.overlaps(added.keys))
+          .forEach(shard -> shard.session.end());
+      dropEnded();
+      shards.put(added.keys.from(), added);
+      restart.within(epoch() == null ? ABSENCE_NANOS : 0);
+    }
+  }
+
+  private boolean isOutranked(Hello hello) {
+    return shards.values().stream().anyMatch(shard -> shard.outranks(hello));
   }
 
   private void stamp(long firstKey, Batch.Builder batch) {

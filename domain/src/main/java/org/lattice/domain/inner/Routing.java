@@ -101,7 +101,9 @@ final class Routing {
     }
     parts.forEach(
         (leg, part) -> {
-          if (part.hasSubmission() && leg.shard.needs(signer.id())) {
+          if (leg.shard.session.isBehind()) {
+            part.clearSubmission().clearCursors();
+          } else if (part.hasSubmission() && leg.shard.needs(signer.id())) {
             part.addSignerInfos(signer.info());
           }
         });
