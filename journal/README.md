@@ -20,7 +20,11 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A follower commits by itself, and what a round costs](a-followers-own-commit.md) | The third disk now waits: [the-third-disk](the-third-disk.md). |
 | [The third disk, and what fewer rounds would save](the-third-disk.md) | |
 | [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
-| [Unlike releases in one domain](unlike-releases-in-one-domain.md) | |
+| [Unlike releases in one domain](unlike-releases-in-one-domain.md) | Upgrades now roll: [active-format](active-format.md). |
+| [The active format, and upgrades that roll](active-format.md) | |
+| [Shards: keys, parts and splits](shards-and-splits.md) | |
+| [One link for each peer, and several hosted shards behind it](inner-link.md) | |
+| [The same accounts in every shard](account-feed.md) | |
 
 ## Documents
 
