@@ -2,7 +2,6 @@ package org.lattice.domain;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,18 +10,23 @@ import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Operator;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.gateway.Balance;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.restore.Withdrawals;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.session.Doors;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.setup.Way;
 import org.lattice.platform.meter.Counter;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -39,11 +43,21 @@ public final class Domain implements DomainAccess {
   private final Settings settings;
   private final Environment environment;
   private final Withdrawals withdrawals;
+  private final Doors doors;
+  private final Balance balance;
+
+  /** For the calls of the HTTP API that run on this loop. It reaches this shard alone. */
+  private final Gateway programs;
+
   private @Nullable Services services;
 
-  public Domain(Settings settings, Environment environment) {
+  /** Clients are spread over the nodes by what {@code gateways} hold. Only the root has any. */
+  public Domain(Settings settings, Environment environment, List<Gateway> gateways) {
     this.settings = settings;
     this.environment = environment;
+    this.doors = new Doors(environment.loop());
+    this.balance = new Balance(settings, environment.loop(), gateways, this::tellLoad);
+    this.programs = new Gateway(settings, environment.loop(), settings.socketThreads() == 0);
     this.withdrawals =
         new Withdrawals(
             settings,
@@ -58,6 +72,7 @@ public final class Domain implements DomainAccess {
   }
 
   public void start() {
+    serve(programs, Way.DIRECT, Way.DIRECT);
     environment.siblings().listen(this::fromSibling);
     environment.neighbours().calls().listen(this::fromOtherShard);
     environment.log().start(new Machine());
@@ -70,17 +85,20 @@ public final class Domain implements DomainAccess {
 
   @Override
   public ClientInput connect(ClientLink link) {
-    if (services != null) {
-      return services.sessions().connect(link);
-    }
-    link.close();
-    return new ClientInput() {
-      @Override
-      public void receive(ByteString frame) {}
+    return programs.connect(link);
+  }
 
-      @Override
-      public void closed() {}
-    };
+  /** Opens a passage between a gateway and this shard. */
+  void serve(Gateway gateway, Way inward, Way outward) {
+    doors.add(
+        !outward.equals(Way.DIRECT),
+        toShard -> {
+          var toGateway =
+              gateway.passageTo(
+                  settings.shard(),
+                  message -> inward.pass(() -> toShard.accept(message), message.bytes()));
+          return message -> outward.pass(() -> toGateway.accept(message), 0);
+        });
   }
 
   /** The hosted conversations of which this node holds another history than the leader's. */
@@ -130,6 +148,12 @@ public final class Domain implements DomainAccess {
           new UnavailableException("this node is not serving: " + status.state()));
     }
     return call.apply(services);
+  }
+
+  private void tellLoad(NodeLoad load) {
+    if (services != null) {
+      services.leadership().tellSiblings(Note.newBuilder().setNodeLoad(load));
+    }
   }
 
   private void fromSibling(int node, byte[] message) {
@@ -184,7 +208,7 @@ public final class Domain implements DomainAccess {
     public void open(long index) {
       // Assigned before the store is read, so that it is closed even if that fails. Left running,
       // its timers would later tell the next log that entries were stored which are not.
-      services = new Services(settings, environment);
+      services = new Services(settings, environment, doors, balance);
       services.open(index);
     }
 
@@ -225,9 +249,7 @@ public final class Domain implements DomainAccess {
 
     @Override
     public void seemsCutOff() {
-      if (services != null) {
-        services.sessions().seemsCutOff();
-      }
+      doors.seemsCutOff();
     }
 
     @Override

@@ -2,7 +2,9 @@ package org.lattice.domain;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +13,11 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Machine;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.setup.Way;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.Seats;
@@ -43,6 +47,7 @@ public final class Shards {
   private final Keyring keyring;
   private final Machine machine;
   private final List<Integer> everyNode;
+  private final List<Gateway> gateways = new ArrayList<>();
   private final SortedMap<Integer, Copy> copies = new ConcurrentSkipListMap<>();
 
   /** By shard, the keys that its store held when it was last opened. */
@@ -87,6 +92,11 @@ public final class Shards {
     return map;
   }
 
+  /** One for each loop that serves sockets. */
+  public List<Gateway> gateways() {
+    return Collections.unmodifiableList(gateways);
+  }
+
   private void startUnlessRunning(int shard, @Nullable Heritage heritage) {
     if (!copies.containsKey(shard)) {
       Copy copy = add(shard, heritage);
@@ -124,10 +134,35 @@ public final class Shards {
             given.relays(),
             keyring,
             given.spareCores());
-    Copy copy =
-        new Copy(shard, given.loop(), log, new Domain(settings.withShard(shard), environment));
+    boolean isRoot = shard == ShardMap.ROOT;
+    if (isRoot) {
+      addGateways(given.loop());
+    }
+    Domain domain =
+        new Domain(settings.withShard(shard), environment, isRoot ? gateways() : List.of());
+    Copy copy = new Copy(shard, given.loop(), log, domain);
+    gateways.forEach(gateway -> join(gateway, copy));
     copies.put(shard, copy);
     return copy;
+  }
+
+  private void addGateways(Loop rootLoop) {
+    machine.socketLoops().forEach(loop -> gateways.add(new Gateway(settings, loop, false)));
+    if (gateways.isEmpty()) {
+      gateways.add(new Gateway(settings, rootLoop, true));
+    }
+  }
+
+  /** Before the copy starts. */
+  private void join(Gateway gateway, Copy copy) {
+    if (machine.socketLoops().isEmpty()) {
+      copy.domain().serve(gateway, Way.DIRECT, Way.DIRECT);
+    } else {
+      Loop sockets = gateway.loop();
+      copy.domain()
+          .serve(
+              gateway, machine.inward(sockets, copy.loop()), machine.outward(copy.loop(), sockets));
+    }
   }
 
   private final class Beside implements Neighbours {

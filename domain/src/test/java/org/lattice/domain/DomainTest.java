@@ -48,7 +48,7 @@ class DomainTest {
             List.of(new NoRelay()),
             keyring,
             List.of());
-    new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts).start();
+    new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts, List.of()).start();
     ReplicatedLog.StateMachine machine = machines.getFirst();
 
     assertThatThrownBy(() -> machine.open(123)).isInstanceOf(StorageException.class);

@@ -110,7 +110,7 @@ public final class Node {
     shardHardware =
         new ShardHardware(
             hardware,
-            new ShardHardware.Shared(loop, relayLoop, relays, siblings),
+            new ShardHardware.Shared(loop, socketLoops, relayLoop, relays, siblings),
             data,
             new ShardFolders(config.paths().data()));
     var urls = config.urls().stream().map(URI::toString).toList();
@@ -148,13 +148,14 @@ public final class Node {
             "GET",
             "/v1/server",
             _ -> Response.json(new Server(config.domain(), config.urls())).now())
-        .add("GET", "/v1/socket", _ -> ClientSocket.accept(domain).now());
+        .add("GET", "/v1/socket", _ -> ClientSocket.accept(shards.gateways()).now());
     SignIn signIn = new SignIn(loop, domain, passwords);
     signIn.addTo(router);
     UserApi.addTo(router, loop, domain, signIn);
     AdminApi.addTo(
         router,
-        new Machinery(config, loop, domain, log, siblings, relays, server.traffic(), keys),
+        new Machinery(
+            config, loop, socketLoops, domain, log, siblings, relays, server.traffic(), keys),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {

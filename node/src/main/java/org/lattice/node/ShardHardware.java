@@ -12,9 +12,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.lattice.domain.setup.Machine;
+import org.lattice.domain.setup.Way;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.network.Handover;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
+import org.lattice.platform.Loop;
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
@@ -28,6 +31,9 @@ import org.lattice.relay.RelayClient;
 final class ShardHardware implements Machine {
   private static final int MOST_SPARE_CORES = 4;
 
+  /** Past this, a thread reads no socket until the shard has caught up, just as on one core. */
+  private static final long MOST_WAITING_BYTES = 8 << 20;
+
   private final Node.Hardware hardware;
   private final Shared shared;
   private final ShardFolders folders;
@@ -36,7 +42,11 @@ final class ShardHardware implements Machine {
 
   /** What the node has for all of them. The root runs on {@code loop}. */
   record Shared(
-      NettyLoop loop, NettyLoop relayLoop, List<RelayClient> relays, TcpSiblings siblings) {}
+      NettyLoop loop,
+      List<NettyLoop> socketLoops,
+      NettyLoop relayLoop,
+      List<RelayClient> relays,
+      TcpSiblings siblings) {}
 
   ShardHardware(Node.Hardware hardware, Shared shared, DataFolder root, ShardFolders folders) {
     this.hardware = hardware;
@@ -74,6 +84,27 @@ final class ShardHardware implements Machine {
   @Override
   public boolean fork(int parent, int child, Consumer<Storage> prepare) {
     return folders.fork(requireNonNull(data.get(parent)), child, prepare);
+  }
+
+  @Override
+  public List<Loop> socketLoops() {
+    return shared.socketLoops().contains(shared.loop())
+        ? List.of()
+        : List.copyOf(shared.socketLoops());
+  }
+
+  @Override
+  public Way inward(Loop socketLoop, Loop shardLoop) {
+    Handover handover = new Handover((NettyLoop) socketLoop, (NettyLoop) shardLoop);
+    return (task, bytes) -> {
+      handover.awaitAtMost(MOST_WAITING_BYTES);
+      handover.pass(task, bytes);
+    };
+  }
+
+  @Override
+  public Way outward(Loop shardLoop, Loop socketLoop) {
+    return new Handover((NettyLoop) shardLoop, (NettyLoop) socketLoop)::pass;
   }
 
   /** Blocks. The root's loop must have been closed. */

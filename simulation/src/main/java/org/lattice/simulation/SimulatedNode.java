@@ -7,9 +7,14 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Shards;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.setup.Machine;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.setup.Way;
 import org.lattice.domain.shard.ShardKey;
+import org.lattice.platform.Loop;
 import org.lattice.platform.Mesh;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
@@ -30,6 +35,7 @@ public final class SimulatedNode {
   private Keyring keyring;
   private Life life;
   private long clockErrorMillis;
+  private int connections;
 
   private record Life(SimulatedProcess process, Shards shards) {}
 
@@ -69,6 +75,12 @@ public final class SimulatedNode {
     long key = ShardKey.of(conversation, settings.domain());
     Shards.Copy copy = shards().copy(shards().map().holding(key).number());
     return copy == null ? domain() : copy.domain();
+  }
+
+  /** As a client's socket does. The node's gateways take turns. */
+  public ClientInput connect(ClientLink link) {
+    List<Gateway> gateways = shards().gateways();
+    return gateways.get(connections++ % gateways.size()).connect(link);
   }
 
   public SimulatedStorage storage() {
@@ -169,6 +181,22 @@ public final class SimulatedNode {
     @Override
     public boolean fork(int parent, int child, Consumer<Storage> prepare) {
       return disk.fork(parent, child, process, prepare);
+    }
+
+    /** One node has two socket threads, as it were, and the others call their shards directly. */
+    @Override
+    public List<Loop> socketLoops() {
+      return number() == 1 ? List.of(process, process) : List.of();
+    }
+
+    @Override
+    public Way inward(Loop socketLoop, Loop shardLoop) {
+      return new DelayedWay(process);
+    }
+
+    @Override
+    public Way outward(Loop shardLoop, Loop socketLoop) {
+      return new DelayedWay(process);
     }
 
     @Override

@@ -4,12 +4,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.protobuf.ByteString;
 import java.net.URI;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.ClientTransport;
-import org.lattice.domain.Domain;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 
@@ -19,7 +17,6 @@ public final class SimulatedTransport implements ClientTransport {
   private final SimulatedProcess client;
   private long delayNanos = MICROSECONDS.toNanos(500);
   private @Nullable Wire current;
-  private Function<SimulatedNode, Domain> shard = SimulatedNode::domain;
 
   public SimulatedTransport(Federation federation, SimulatedProcess client) {
     this.federation = federation;
@@ -29,11 +26,6 @@ public final class SimulatedTransport implements ClientTransport {
   /** For connections made from now on. */
   public void setDelayNanos(long nanos) {
     delayNanos = nanos;
-  }
-
-  /** Later connections go straight to the shard of this conversation, not to the root. */
-  public void aimAt(String conversation) {
-    shard = node -> node.domainOf(conversation);
   }
 
   /** Breaks the connection. What is on its way is lost, in both directions. */
@@ -73,7 +65,7 @@ public final class SimulatedTransport implements ClientTransport {
         toServer(
             () -> {
               toClient(receiver::opened);
-              connection = shard.apply(node).connect(this);
+              connection = node.connect(this);
             });
       } else {
         close();

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Cursor;
@@ -44,7 +44,7 @@ class ClientFramesTest extends Story {
           }
         };
 
-    federation.domain(A).leader().domain().connect(link).receive(UNKNOWN);
+    federation.domain(A).leader().connect(link).receive(UNKNOWN);
 
     assertThat(closed).isTrue();
   }

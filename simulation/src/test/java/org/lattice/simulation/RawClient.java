@@ -7,9 +7,9 @@ import java.util.function.Predicate;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Hello;
@@ -34,9 +34,12 @@ final class RawClient implements ClientLink {
 
   /** Has only said hello. */
   RawClient(Federation federation, String address, SimulatedNode node) {
-    String token = federation.account(address).token();
+    this(federation, address, node, federation.account(address).token());
+  }
+
+  RawClient(Federation federation, String address, SimulatedNode node, String token) {
     watch = federation.observer().client(address);
-    connection = node.domain().connect(this);
+    connection = node.connect(this);
     request(ClientMessage.newBuilder().setHello(Hello.newBuilder().setProtocol(1).setToken(token)));
   }
 

@@ -46,15 +46,10 @@ abstract class ShardStory extends Story {
         .orElseThrow();
   }
 
-  final User userOf(String address, String id) {
-    User user = federation.user(address);
-    user.transport().aimAt(id);
-    return user;
-  }
-
   /** Alice starts it with the text ">". */
   final OpenConversation start(String id, String... editors) {
-    return userOf(ALICE, id)
+    return federation
+        .user(ALICE)
         .create(id.substring(Names.hostOf(id).length() + 1), ">", List.of(editors));
   }
 

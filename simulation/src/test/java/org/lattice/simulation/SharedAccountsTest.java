@@ -25,7 +25,7 @@ class SharedAccountsTest extends ShardStory {
     for (int shard : List.of(LEFT, RIGHT)) {
       String id = idIn(shard, 0);
       OpenConversation alices = start(id, ANN);
-      User.type(userOf(ANN, id).open(id), "!");
+      User.type(federation.user(ANN).open(id), "!");
       awaitText(alices, ">!");
     }
   }
@@ -33,7 +33,7 @@ class SharedAccountsTest extends ShardStory {
   @Test
   void aDisablingIsAnsweredOnlyOnceEveryShardHasIt() {
     String id = idIn(RIGHT, 0);
-    User alice = userOf(ALICE, id);
+    User alice = federation.user(ALICE);
     alice.create(id.substring(A.length() + 1), ">", List.of(ANN));
     alice.process().kill();
     Runnable reconnect = deafen(RIGHT, CALL_CHANNEL);
@@ -77,7 +77,7 @@ class SharedAccountsTest extends ShardStory {
     federation.runFor(Duration.ofSeconds(5));
     sharded.network().setStrays(0, Duration.ZERO);
 
-    User.type(userOf(ANN, id).open(id), "!");
+    User.type(federation.user(ANN).open(id), "!");
     awaitText(alices, ">!");
   }
 

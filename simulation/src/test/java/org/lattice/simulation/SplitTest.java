@@ -120,9 +120,7 @@ class SplitTest {
   }
 
   private OpenConversation startPad() {
-    User alice = federation.user("alice@a.test");
-    alice.transport().aimAt(PAD);
-    return alice.create("pad", ">", List.of());
+    return federation.user("alice@a.test").create("pad", ">", List.of());
   }
 
   private void halve(int shard) {

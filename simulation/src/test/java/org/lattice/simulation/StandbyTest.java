@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.session.Sessions;
 
 /** Nodes that count 30 clients as quick to move, with about 100 on each follower. */
@@ -50,7 +51,7 @@ class StandbyTest {
     assertThat(standbys()).isEqualTo(CLIENTS - 2 * QUICK);
     assertThat(domain.nodes().stream().mapToInt(node -> sessions(node).count()).sum())
         .isEqualTo(CLIENTS);
-    assertThat(domain.nodes()).allMatch(node -> sessions(node).standbyCount() > 10);
+    assertThat(domain.nodes()).allMatch(node -> standbys(node) > 10);
   }
 
   @Test
@@ -123,7 +124,11 @@ class StandbyTest {
   }
 
   private int standbys() {
-    return domain.nodes().stream().mapToInt(node -> sessions(node).standbyCount()).sum();
+    return domain.nodes().stream().mapToInt(node -> standbys(node)).sum();
+  }
+
+  private static int standbys(SimulatedNode node) {
+    return node.shards().gateways().stream().mapToInt(Gateway::standbyCount).sum();
   }
 
   private static Sessions sessions(SimulatedNode node) {

@@ -2,10 +2,8 @@ package org.lattice.domain.inbox;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -56,7 +54,7 @@ public final class Inboxes implements Ledger.Listener {
   private final Loads scans;
   private final GivenPages givenPages;
   private final Batcher batcher;
-  private final Map<String, Set<Watcher>> watchers = new HashMap<>();
+  private final Watchers watchers;
   private final LinkedHashMap<String, ConversationCopy> changed = new LinkedHashMap<>();
 
   /** For each watched account, the conversations that it has not been told of. */
@@ -81,6 +79,7 @@ public final class Inboxes implements Ledger.Listener {
         new Listing.Parts(
             loop, background, new BackgroundWork(loop, SEARCH_SHARE), calls, ledger, leader);
     this.background = background;
+    this.watchers = new Watchers(loop);
     this.access = ledger.access();
     this.invitations = ledger.invitations();
     this.orders = new Orders(loop);
@@ -118,13 +117,22 @@ public final class Inboxes implements Ledger.Listener {
   }
 
   public void watch(String address, Watcher watcher) {
-    watchers.computeIfAbsent(address, _ -> new LinkedHashSet<>(2)).add(watcher);
+    watchers.add(address, watcher);
   }
 
   public void unwatch(String address, Watcher watcher) {
-    Set<Watcher> own = watchers.get(address);
-    if (own != null && own.remove(watcher) && own.isEmpty()) {
-      watchers.remove(address);
+    watchers.remove(address, watcher);
+  }
+
+  /** Watchers that a gateway has kept may soon come back. They are told what changed meanwhile. */
+  public void expectWatchers() {
+    watchers.expect();
+  }
+
+  /** Before the watchers go to another store, which will not know of these changes. */
+  public void tellAllNow() {
+    while (spread() || tell()) {
+      // Each call does a little.
     }
   }
 
@@ -165,7 +173,7 @@ public final class Inboxes implements Ledger.Listener {
   /** The host's refusal of a departure brings the conversation back. */
   @Override
   public void refused(ConversationCopy copy, Refusal refusal) {
-    if (watchers.containsKey(refusal.getAuthor())
+    if (watchers.include(refusal.getAuthor())
         && access.lists(copy, refusal.getAuthor())
         && mark(refusal.getAuthor(), copy.id())) {
       batcher.request();
@@ -225,13 +233,13 @@ public final class Inboxes implements Ledger.Listener {
     if (order != null) {
       order.move(copy.id(), Place.of(copy, address));
     }
-    if (watchers.containsKey(address) && !access.isBarred(copy, address)) {
+    if (watchers.include(address) && !access.isBarred(copy, address)) {
       mark(address, copy.id());
     }
   }
 
   private boolean mark(String address, String conversation) {
-    return watchers.containsKey(address)
+    return watchers.include(address)
         && untold.computeIfAbsent(address, _ -> new LinkedHashSet<>(2)).add(conversation);
   }
 
@@ -255,9 +263,7 @@ public final class Inboxes implements Ledger.Listener {
   private boolean tell() {
     var next = untold.pollFirstEntry();
     if (next != null) {
-      for (Watcher watcher : watchers.getOrDefault(next.getKey(), Set.of())) {
-        next.getValue().forEach(watcher::inboxChanged);
-      }
+      watchers.tell(next.getKey(), next.getValue());
     }
     telling = !untold.isEmpty();
     return telling;

@@ -3,17 +3,14 @@ package org.lattice.domain.program;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.service.DomainAccess;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
-import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.Hello;
-import org.lattice.protocol.proto.ClientProto.ServerFrame;
-import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /**
  * A client's connection without a socket. Programs go through one, so they get the same checks,
@@ -75,13 +72,7 @@ public final class LocalConnection implements ClientLink {
 
   @Override
   public void close() {
-    // A node that is repairing itself closes without a word. A second Goodbye does no harm.
-    Goodbye.Builder goodbye = Goodbye.newBuilder().setReason("this node is not serving");
-    send(
-        ServerFrame.newBuilder()
-            .addMessages(ServerMessage.newBuilder().setGoodbye(goodbye))
-            .build()
-            .toByteString());
+    // The Goodbye that came before it ends the call.
   }
 
   @Override

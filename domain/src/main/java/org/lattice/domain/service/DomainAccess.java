@@ -5,8 +5,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.UnavailableException;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.setup.Settings;
 import org.lattice.replication.ReplicatedLog;
 

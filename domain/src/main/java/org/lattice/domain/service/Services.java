@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.current.Copies;
+import org.lattice.domain.gateway.Balance;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
@@ -17,7 +18,7 @@ import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
-import org.lattice.domain.session.Balance;
+import org.lattice.domain.session.Doors;
 import org.lattice.domain.session.SessionParts;
 import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Views;
@@ -42,8 +43,8 @@ public final class Services {
   private final Leadership leadership;
   private final Copies copies;
   private final Views views;
-  private final Sessions sessions;
   private final Balance balance;
+  private final Sessions sessions;
   private final Inboxes inboxes;
   private final Rewinds rewinds;
   private final Standings standings;
@@ -55,8 +56,9 @@ public final class Services {
   private final Splitter splitter;
   private final SharedAccounts sharedAccounts;
 
-  public Services(Settings settings, Environment environment) {
+  public Services(Settings settings, Environment environment, Doors doors, Balance balance) {
     this.environment = environment;
+    this.balance = balance;
     scope = new ScopedLoop(environment.loop());
     ledger =
         new Ledger(
@@ -87,13 +89,7 @@ public final class Services {
             ledger,
             leadership::send,
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
-    sessions = new Sessions(settings, parts, views, inboxes);
-    balance =
-        new Balance(
-            settings,
-            scope,
-            sessions,
-            nodeLoad -> leadership.tellSiblings(Note.newBuilder().setNodeLoad(nodeLoad)));
+    sessions = new Sessions(settings, parts, doors, sharedAccounts, views, inboxes);
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
     standings = new Standings(scope, ledger, leadership::send, copies::isCurrent);
@@ -124,6 +120,7 @@ public final class Services {
   public void open(long index) {
     ledger.open(index);
     splitter.open();
+    sessions.open();
     scope.execute(() -> agreement.start(background));
   }
 
@@ -207,6 +204,7 @@ public final class Services {
       leader.roundApplied();
     }
     if (split != null) {
+      sessions.endForSplit();
       ledger.cache().flushAll();
       environment
           .log()
@@ -241,7 +239,8 @@ public final class Services {
 
   public void close() {
     scope.close();
-    sessions.setServing(false);
+    sessions.close();
+    balance.changed(false, false);
     leadership.close();
     calls.close();
   }

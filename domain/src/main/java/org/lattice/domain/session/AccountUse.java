@@ -1,29 +1,12 @@
 package org.lattice.domain.session;
 
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import org.lattice.domain.schedule.Allowance;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
-/** What all of one account's sessions on this node have together. */
+/** What all of one account's sessions in this copy of the shard have together. */
 final class AccountUse {
-  private static final int PROMPT_BYTES_PER_SECOND = 256 << 10;
-  private static final int PROMPT_BURST_BYTES = 16 << 10;
-
-  /** Those with a backlog, which take turns. */
-  final ArrayDeque<Session> behind = new ArrayDeque<>(0);
-
-  private @Nullable Allowance prompt;
-
-  int sessions;
+  final Set<Session> sessions = new LinkedHashSet<>(2);
 
   /** Submitted deltas that have no answer yet. */
   long runBytes;
-
-  /** Whether so much input may be handled at once, ahead of other accounts'. If so, it counts. */
-  boolean takesPromptly(int bytes, long nowNanos) {
-    if (prompt == null) {
-      prompt = new Allowance(PROMPT_BYTES_PER_SECOND, PROMPT_BURST_BYTES, nowNanos);
-    }
-    return prompt.take(bytes, nowNanos);
-  }
 }

@@ -31,7 +31,6 @@ import org.lattice.protocol.proto.ClientProto.Snapshot;
  */
 final class Admission {
 
-  private static final long UNREAD_BYTES = 1 << 20;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
   private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
@@ -132,7 +131,7 @@ final class Admission {
       viewer.resumed = true;
       Resumed.Builder resumed =
           Resumed.newBuilder().setConversation(copy.id()).setVersion(viewer.open.getVersion());
-      viewer.session.send(ServerMessage.newBuilder().setResumed(resumed));
+      viewer.tell(ServerMessage.newBuilder().setResumed(resumed));
     }
   }
 
@@ -240,8 +239,7 @@ final class Admission {
               .setVersion(document.version())
               .setHash(document.hash())
               .setAuthorships(document.authorships());
-      viewer.session.sendSnapshot(Messages.encode(snapshot.build(), document.content()));
-      viewer.state = State.LIVE;
+      viewer.showDocument(Messages.encode(snapshot.build(), document.content()), document);
       return;
     }
     long version = viewer.open.getVersion();
@@ -258,8 +256,10 @@ final class Admission {
       return;
     }
     viewer.position = version;
-    viewer.state = version == view.shown() ? State.LIVE : State.RESUMING;
-    if (viewer.state == State.RESUMING) {
+    if (version == view.shown()) {
+      viewer.goLive();
+    } else {
+      viewer.state = State.RESUMING;
       parts.inSteps(() -> resume(viewer));
     }
   }
@@ -275,8 +275,7 @@ final class Admission {
             .setAuthorships(document.authorships())
             .setNumber(document.lastNumber(writer))
             .addAllUnseen(Leap.unseen(document, writer, viewer.open.getVersion()));
-    viewer.session.sendSnapshot(Messages.encode(leap.build(), document.content()));
-    viewer.state = State.LIVE;
+    viewer.showDocument(Messages.encode(leap.build(), document.content()), document);
   }
 
   /** Sends one more segment of what the viewer missed, as fast as it reads. */
@@ -286,7 +285,7 @@ final class Admission {
     }
     Conversation document = view.document();
     // After a cut, the history below what was shown may be new and unchecked.
-    if (viewer.session.unreadBytes() > UNREAD_BYTES || document == null) {
+    if (!viewer.session.takesHistory() || document == null) {
       parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.inSteps(() -> resume(viewer)));
       return false;
     }
@@ -298,14 +297,13 @@ final class Admission {
             ? -1
             : Iterables.indexOf(next, version -> removes(version, viewer));
     next = removal < 0 ? next : next.subList(0, removal + 1);
-    viewer.session.send(Messages.encodeUpdate(copy.id(), next));
-    viewer.position = next.getLast().number();
+    viewer.showMissed(next);
     if (removal >= 0) {
       viewer.close(Closed.Cause.REMOVED);
       return false;
     }
     if (viewer.position == view.shown()) {
-      viewer.state = State.LIVE;
+      viewer.goLive();
     }
     view.showStatus(viewer);
     return viewer.state == State.RESUMING;

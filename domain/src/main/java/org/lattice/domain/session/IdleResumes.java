@@ -1,21 +1,30 @@
 package org.lattice.domain.session;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.meter.QueueMeter;
 import org.lattice.protocol.proto.ClientProto.Open;
 
 /**
- * While a crowd comes from a failed node, this holds back the resumes that have missed no recent
- * change. Most are such, and each costs several reads of the store. One goes ahead the moment that
- * its conversation changes, and the rest follow in a small share of the thread.
+ * While a crowd comes from a failed node or a split, this holds back the resumes that have missed
+ * no recent change. Most are such, and each costs several reads of the store. One goes ahead the
+ * moment that its conversation changes, and the rest follow in a small share of the thread.
  */
 final class IdleResumes {
   private static final double SHARE = 0.2;
+
+  /** More than a sibling sheds in good health. */
+  private static final int CALM_ARRIVALS_PER_SECOND = 400;
+
+  private static final int CALM_BURST = 64;
+  private static final long CROWD_NANOS = SECOND;
 
   private final SessionParts parts;
   private final BackgroundWork slowly;
@@ -24,19 +33,29 @@ final class IdleResumes {
   /** By conversation, the oldest first. A session that no longer waits for it ignores the call. */
   private final LinkedHashMap<String, List<Session>> waiting = new LinkedHashMap<>();
 
+  private final Allowance arrivals;
+  private long crowdEndsNanos;
   private boolean draining;
 
   IdleResumes(SessionParts parts) {
     this.parts = parts;
     this.slowly = new BackgroundWork(parts.loop(), SHARE);
     this.meter = parts.loop().meters().queue("idle_resumes");
+    this.crowdEndsNanos = parts.loop().nanos();
+    this.arrivals = new Allowance(CALM_ARRIVALS_PER_SECOND, CALM_BURST, crowdEndsNanos);
+  }
+
+  /** A client has been admitted. Its opens follow once its gateway has heard so. */
+  void arrived() {
+    long now = parts.loop().nanos();
+    if (!arrivals.take(1, now)) {
+      crowdEndsNanos = now + CROWD_NANOS;
+    }
   }
 
   /** Returns whether it must wait for {@link Session#resume}. */
   boolean holdBack(Session session, Open open) {
-    if (open.getHash().isEmpty()
-        || open.getCreate()
-        || (waiting.isEmpty() && !parts.background().isCrowded())) {
+    if (open.getHash().isEmpty() || open.getCreate() || (waiting.isEmpty() && !isCrowded())) {
       return false;
     }
     // A conversation that has changed lately is in memory.
@@ -59,6 +78,10 @@ final class IdleResumes {
     if (sessions != null) {
       sessions.forEach(session -> parts.background().add(() -> resume(session, conversation)));
     }
+  }
+
+  private boolean isCrowded() {
+    return parts.background().isCrowded() || parts.loop().nanos() - crowdEndsNanos < 0;
   }
 
   private boolean drainOne() {

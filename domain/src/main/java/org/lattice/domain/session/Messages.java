@@ -28,10 +28,6 @@ import org.lattice.protocol.proto.ClientProto.Update;
 public final class Messages {
   private Messages() {}
 
-  static ByteString encode(ServerMessage.Builder message) {
-    return ServerFrame.newBuilder().addMessages(message).build().toByteString();
-  }
-
   static ByteString encode(Snapshot snapshot, ByteString content) {
     return withContent(
         ServerMessage.SNAPSHOT_FIELD_NUMBER,

@@ -1,94 +1,63 @@
 package org.lattice.domain.session;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
-
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.document.Delta;
-import org.lattice.document.MalformedException;
-import org.lattice.document.Names;
+import org.lattice.domain.budget.Starts;
 import org.lattice.domain.inbox.Inboxes;
-import org.lattice.domain.schedule.Allowance;
-import org.lattice.protocol.Protocols;
-import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.passage.ToShard;
 import org.lattice.protocol.proto.ClientProto.Closed;
-import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
-import org.lattice.protocol.proto.ClientProto.Hello;
-import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
-import org.lattice.protocol.proto.ClientProto.Submit;
 
-/** One client's connection: reads its messages, and gathers those for it into one write. */
-final class Session implements ClientInput, Inboxes.Watcher {
-  private static final int MOST_OPEN = 2000;
-  private static final int STARTS_PER_SECOND = 10_000;
-  private static final int MOST_GREETING_BYTES = 32 << 10;
-  private static final int MOST_EARLY_BYTES = 1 << 20;
-  private static final long MOST_UNREAD_BYTES = 8 << 20;
-  private static final long INBOX_DELAY_NANOS = 400 * MILLI;
+/** One client's part in this shard: its viewers and its runs. Its socket is at a gateway. */
+final class Session implements Inboxes.Watcher {
+  private static final int MESSAGES_PER_STEP = 16;
 
-  private final Sessions sessions;
-  private final ClientLink link;
-  private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
+  /** So much missed history may be on its way before the gateway gives more room. */
+  private static final long HISTORY_WINDOW_BYTES = 512 << 10;
 
-  /** Opens that {@link IdleResumes} holds back. */
-  private final Map<String, Open> heldBack = new HashMap<>(0);
+  final Door door;
+  final long number;
 
   /** Its submitted deltas that have no answer yet. */
   final Set<SubmittedRun> runs = new LinkedHashSet<>(4);
 
   long runBytes;
 
-  /** It has handed back deltas that nothing was missing before, so a gap may be its own doing. */
+  /** Deltas were handed back that nothing was missing before, so a gap may be our own doing. */
   boolean hasDeferred;
 
-  /** Null once it has been released. */
-  Heartbeats.@Nullable Pulse pulse;
+  private final Sessions sessions;
+  private final ToShard.Join join;
+  private final Starts starts = new Starts();
+  private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
 
-  long beatDueNanos;
+  /** Opens that {@link IdleResumes} holds back. */
+  private final Map<String, ToShard.Open> heldBack = new HashMap<>(0);
 
-  /** Where it waits to be written. */
-  Outflow.@Nullable Line line;
+  /** Messages behind the check of its token, or put off. Null while they are handled at once. */
+  private @Nullable Queue<ToShard> waiting = new ArrayDeque<>(2);
 
-  /** When it connected, or was last asked to move. */
-  long disturbedNanos;
-
-  /** When it may next be invited to keep a standby. */
-  long invitableNanos;
-
-  private boolean stoodBy;
-  private boolean greeted;
-  private boolean welcoming;
   private boolean closed;
   private String address = "";
   private AccountUse account = new AccountUse();
-  private ByteString tokenKey = ByteString.EMPTY;
+  private long historyRoomBytes = HISTORY_WINDOW_BYTES;
 
-  /** Frames that followed Hello while its token was being looked up. */
-  private @Nullable List<ByteString> early;
-
-  /** Null while its frames are handled as they come. */
-  private @Nullable Backlog backlog;
-
-  private int earlyBytes;
-  private int greetingBytesLeft = MOST_GREETING_BYTES;
-  private ByteString unsent = ByteString.EMPTY;
-  private long snapshotBytes;
-  private @Nullable Allowance starts;
-
-  Session(Sessions sessions, ClientLink link) {
+  Session(Sessions sessions, Door door, ToShard.Join join) {
     this.sessions = sessions;
-    this.link = link;
+    this.door = door;
+    this.join = join;
+    this.number = join.session();
   }
 
   String address() {
@@ -100,208 +69,116 @@ final class Session implements ClientInput, Inboxes.Watcher {
   }
 
   ByteString tokenKey() {
-    return tokenKey;
+    return join.tokenKey();
   }
 
   boolean isProgram() {
-    return link.isProgram();
+    return join.program();
   }
 
   boolean isClosed() {
     return closed;
   }
 
-  long unreadBytes() {
-    return link.queuedBytes() + unsent.size();
+  void admit(String signedInAs, AccountUse use) {
+    address = signedInAs;
+    account = use;
+    if (waiting != null && waiting.isEmpty()) {
+      waiting = null;
+    } else {
+      sessions.inSteps(this::catchUp);
+    }
+    send(new ToGateway.Joined(number, address));
   }
 
-  @Override
-  public void receive(ByteString frame) {
-    if (closed) {
-      return;
-    }
-    try {
-      ByteString rest = greeted ? frame : takeGreeting(frame);
-      if (rest.isEmpty()) {
-        return;
+  void receive(ToShard message) {
+    switch (message) {
+      case ToShard.Leave _ -> close();
+      case ToShard.Room room -> historyRoomBytes += room.historyBytes();
+      case ToShard.Later later -> {
+        if (waiting == null) {
+          waiting = new ArrayDeque<>(later.messages().size());
+          sessions.inSteps(this::catchUp);
+        }
+        waiting.addAll(later.messages());
       }
-      if (early == null) {
-        take(rest);
-      } else {
-        early.add(rest);
-        earlyBytes += ClientFrames.weight(rest);
-        if (earlyBytes > MOST_EARLY_BYTES) {
-          goodbye(Goodbye.Cause.UNAVAILABLE, "the token is still being checked");
+      default -> {
+        if (waiting == null) {
+          attempt(message);
+        } else {
+          waiting.add(message);
         }
       }
-    } catch (IOException e) {
-      goodbye(
-          Goodbye.Cause.BAD_REQUEST,
-          greeted
-              ? "the frame is not a ClientFrame"
-              : "the frame is not a ClientFrame, or its Hello is too long");
     }
   }
 
-  private void take(ByteString frame) throws IOException {
-    if (backlog == null
-        && account.takesPromptly(ClientFrames.weight(frame), sessions.loop().nanos())) {
-      ClientFrames.parse(frame).forEach(this::receive);
-      return;
+  /** Handles a few that wait. Returns whether more remain. */
+  private boolean catchUp() {
+    Queue<ToShard> queue = waiting;
+    for (int i = 0; i < MESSAGES_PER_STEP && queue != null && !queue.isEmpty(); i++) {
+      attempt(queue.remove());
     }
-    if (backlog == null) {
-      backlog = new Backlog();
-      sessions.giveTurns(this);
+    if (closed || queue == null || queue.isEmpty()) {
+      waiting = null;
     }
-    backlog.add(frame);
-    link.setBacklog(backlog.bytes());
+    return waiting != null;
   }
 
-  /** Handles a little of its backlog. Returns whether more remains. */
-  boolean catchUp() {
-    Backlog waiting = backlog;
-    if (waiting == null) {
-      return false;
-    }
-    if (!sessions.loop().attempt(() -> receiveSome(waiting))) {
+  private void attempt(ToShard message) {
+    if (!closed && !sessions.loop().attempt(() -> handle(message))) {
       fail();
     }
-    if (closed || waiting.isEmpty()) {
-      backlog = null;
-      welcoming = false;
-    }
-    link.setBacklog(closed ? 0 : waiting.bytes());
-    return backlog != null;
   }
 
-  private void receiveSome(Backlog waiting) {
-    try {
-      ClientFrames.parse(waiting.take()).forEach(this::receive);
-    } catch (IOException e) {
-      goodbye(
-          Goodbye.Cause.BAD_REQUEST,
-          "the frame is not a ClientFrame, or a message has too many fields");
-    }
-  }
-
-  /** Nothing but a greeting is parsed for a stranger. Returns what follows Hello. */
-  private ByteString takeGreeting(ByteString frame) throws IOException {
-    ByteString rest = frame;
-    while (!greeted && !closed && !rest.isEmpty()) {
-      int bytes = ClientFrames.firstFieldBytes(rest, greetingBytesLeft);
-      greetingBytesLeft -= bytes;
-      ClientFrames.parse(rest.substring(0, bytes)).forEach(this::receive);
-      rest = rest.substring(bytes);
-    }
-    return closed ? ByteString.EMPTY : rest;
-  }
-
-  @Override
-  public void closed() {
-    if (!closed) {
-      closed = true;
-      backlog = null;
-      // Later, because a caller may be walking the very lists that this changes.
-      sessions.later(this::release);
+  private void handle(ToShard message) {
+    switch (message) {
+      case ToShard.Submit submit -> submit(submit);
+      case ToShard.Move move -> {
+        Viewer viewer = viewers.get(move.conversation());
+        if (viewer != null) {
+          viewer.moved(move.cursor());
+        }
+      }
+      case ToShard.Open open -> open(open);
+      case ToShard.Close close -> close(close.conversation());
+      case ToShard.WatchInbox watch -> watchInbox(watch.watch());
+      case ToShard.Mark mark -> send(new ToGateway.Receipt(number, mark.backlogBytes()));
+      default -> throw new IllegalArgumentException("not for a session: " + message.getClass());
     }
   }
 
   @Override
   public void inboxChanged(String conversation) {
-    ByteString encoded = Messages.encode(ServerMessage.newBuilder().setInboxChanged(conversation));
-    sendBy(sessions.loop().nanos() + INBOX_DELAY_NANOS, encoded, 1);
+    send(new ToGateway.InboxChanged(number, conversation));
   }
 
-  void welcome(String signedInAs, ByteString key, AccountUse use) {
-    address = signedInAs;
-    account = use;
-    link.signedIn(address);
-    tokenKey = key;
-    List<ByteString> waiting = early;
-    early = null;
-    if (waiting != null) {
-      welcoming = true;
-      waiting.forEach(this::receive);
-      welcoming = backlog != null;
-    }
-  }
-
-  void send(ServerMessage.Builder message) {
-    send(Messages.encode(message));
-  }
-
-  void send(ByteString encoded) {
+  void send(ToGateway.ForSession message) {
     if (!closed) {
-      sessions.outflow().writeSoon(this);
-      unsent = unsent.concat(encoded);
+      door.send(message);
     }
   }
 
-  /** For something that is not worth a write of its own. */
-  void sendWithNext(ByteString encoded) {
-    unsent = unsent.concat(encoded);
+  /** An answer to a delta. */
+  void send(ServerMessage.Builder answer) {
+    send(new ToGateway.Answer(number, answer.build()));
   }
 
-  /** For a message that goes to all of a conversation's viewers on this node. */
-  void sendShared(ByteString encoded, int viewers) {
-    if (viewers <= Outflow.CROWD) {
-      send(encoded);
-    } else if (!closed) {
-      sessions.outflow().writeWithCrowd(this);
-      unsent = unsent.concat(encoded);
-    }
-  }
-
-  /** Spares a write, if a heartbeat is due by then anyway. */
-  void sendBy(long nanos, ByteString encoded, int viewers) {
-    if (pulse != null && beatDueNanos - nanos <= 0) {
-      sendWithNext(encoded);
-    } else {
-      sendShared(encoded, viewers);
-    }
-  }
-
-  void sendLiveUpdate(ByteString encoded, int viewers) {
-    sessions.heartbeats().quicken(this);
-    sendShared(encoded, viewers);
-  }
-
-  /** Otherwise a client that opens large documents and reads none could fill the heap. */
+  /** The gateway may still find no room for it, and then asks again when it has. */
   boolean takesSnapshot(Conversation document) {
-    return unreadBytes() <= MOST_UNREAD_BYTES
-        && sessions.snapshots().take(address, document.weight())
-        && link.reserve(document.content().size());
+    return sessions.snapshots().take(address, document.weight());
   }
 
-  /** A document may be larger than what a client is otherwise allowed to leave unread. */
-  void sendSnapshot(ByteString encoded) {
-    snapshotBytes += encoded.size();
-    send(encoded);
+  boolean takesHistory() {
+    return historyRoomBytes > 0;
   }
 
-  /** With nothing to send but the promise of the next frame, this is a heartbeat. */
-  void flush(ByteString promise) {
-    if (closed) {
-      return;
-    }
-    long queued = link.queuedBytes();
-    if (queued > MOST_UNREAD_BYTES + snapshotBytes) {
-      unsent = ByteString.EMPTY;
-      goodbye(Goodbye.Cause.TOO_SLOW, "the client is not reading");
-      return;
-    }
-    snapshotBytes = Math.min(snapshotBytes, queued + unsent.size());
-    link.send(unsent.concat(promise));
-    unsent = ByteString.EMPTY;
+  void countHistory(int bytes) {
+    historyRoomBytes -= bytes;
   }
 
   void goodbye(Goodbye.Cause cause, String reason) {
-    if (!closed) {
-      Goodbye.Builder goodbye = Goodbye.newBuilder().setCause(cause).setReason(reason);
-      link.send(unsent.concat(Messages.encode(ServerMessage.newBuilder().setGoodbye(goodbye))));
-      link.close();
-      closed();
-    }
+    send(new ToGateway.Goodbye(number, cause, reason));
+    close();
   }
 
   /** Work for this client has thrown. */
@@ -309,42 +186,23 @@ final class Session implements ClientInput, Inboxes.Watcher {
     goodbye(Goodbye.Cause.UNAVAILABLE, "the server failed; its log says why");
   }
 
-  private void sendElsewhere() {
-    goodbye(Goodbye.Cause.UNAVAILABLE, "that conversation is in another shard");
+  void close() {
+    if (!closed) {
+      closed = true;
+      // Later, because a caller may be walking the very lists that this changes.
+      sessions.loop().execute(this::release);
+    }
   }
 
   void forget(String conversation) {
     viewers.remove(conversation);
   }
 
-  void sendClosed(String conversation, Closed.Cause cause) {
+  void sendClosed(String conversation, long viewer, Closed.Cause cause) {
+    Closed.Builder end = Closed.newBuilder().setConversation(conversation).setCause(cause);
     send(
-        ServerMessage.newBuilder()
-            .setClosed(Closed.newBuilder().setConversation(conversation).setCause(cause)));
-  }
-
-  private void receive(ClientMessage message) {
-    if (closed) {
-      return;
-    }
-    if (greeted == (message.hasHello() || message.hasStandby())
-        || (stoodBy && message.hasStandby())) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "Hello must come first, and once");
-      return;
-    }
-    switch (message.getKindCase()) {
-      case HELLO -> hello(message.getHello());
-      case STANDBY -> {
-        stoodBy = true;
-        sessions.standBy(this, message.getStandby());
-      }
-      case OPEN -> open(ClientFrames.toKeep(message.getOpen()));
-      case CLOSE -> close(message.getClose());
-      case SUBMIT -> submit(message.getSubmit());
-      case CURSORS -> cursors(message.getCursors());
-      case WATCH_INBOX -> watchInbox(message.getWatchInbox());
-      case KIND_NOT_SET -> {}
-    }
+        new ToGateway.Told(
+            number, conversation, viewer, ServerMessage.newBuilder().setClosed(end).build()));
   }
 
   private void release() {
@@ -362,36 +220,12 @@ final class Session implements ClientInput, Inboxes.Watcher {
     }
   }
 
-  private void cursors(Cursors cursors) {
-    Viewer viewer = viewers.get(cursors.getConversation());
-    if (viewer != null && cursors.getCursorsCount() > 0) {
-      viewer.moved(cursors.getCursors(0));
-    }
-  }
-
-  private void hello(Hello hello) {
-    greeted = true;
-    if (hello.getProtocol() != Protocols.CLIENT) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "this server speaks protocol " + Protocols.CLIENT);
-    } else {
-      early = new ArrayList<>(0);
-      sessions.signIn(this, hello.getToken());
-    }
-  }
-
-  private void open(Open open) {
-    String conversation = open.getConversation();
-    close(conversation);
+  private void open(ToShard.Open open) {
+    String conversation = open.open().getConversation();
     if (!mayStart()) {
       return;
     }
-    if (!Names.isConversation(conversation) || open.getVersion() < 0) {
-      sendClosed(conversation, Closed.Cause.NOT_FOUND);
-    } else if (!sessions.holds(conversation)) {
-      sendElsewhere();
-    } else if (viewers.size() + heldBack.size() >= MOST_OPEN) {
-      sendClosed(conversation, Closed.Cause.TOO_MANY);
-    } else if (welcoming && sessions.idleResumes().holdBack(this, open)) {
+    if (open.mayWait() && sessions.idleResumes().holdBack(this, open.open())) {
       heldBack.put(conversation, open);
     } else {
       view(open);
@@ -400,32 +234,29 @@ final class Session implements ClientInput, Inboxes.Watcher {
 
   /** Carries on with an Open, if it is still held back. */
   void resume(String conversation) {
-    Open open = heldBack.remove(conversation);
+    ToShard.Open open = heldBack.remove(conversation);
     if (open != null && !closed && !sessions.loop().attempt(() -> view(open))) {
       fail();
     }
   }
 
-  private void view(Open open) {
-    View view = sessions.views().of(open.getConversation());
+  private void view(ToShard.Open open) {
+    String conversation = open.open().getConversation();
+    View view = sessions.views().of(conversation);
     if (view.refusal(address) != null) {
-      sendClosed(open.getConversation(), Closed.Cause.TOO_MANY);
+      sendClosed(conversation, open.viewer(), Closed.Cause.TOO_MANY);
       return;
     }
     Viewer viewer = new Viewer(this, view, open);
-    viewers.put(open.getConversation(), viewer);
+    viewers.put(conversation, viewer);
     view.add(viewer);
   }
 
   /** Each conversation that a client touches stays in memory for a moment, even if it is closed. */
   private boolean mayStart() {
-    long now = sessions.loop().nanos();
-    if (starts == null) {
-      starts = new Allowance(STARTS_PER_SECOND, 2 * STARTS_PER_SECOND, now);
-    }
-    boolean allowed = starts.take(1, now);
+    boolean allowed = starts.take(sessions.loop().nanos());
     if (!allowed) {
-      goodbye(Goodbye.Cause.UNAVAILABLE, "the client opens conversations too fast");
+      goodbye(Goodbye.Cause.UNAVAILABLE, Starts.TOO_FAST);
     }
     return allowed;
   }
@@ -438,24 +269,11 @@ final class Session implements ClientInput, Inboxes.Watcher {
     }
   }
 
-  private void submit(Submit submit) {
-    sessions.heartbeats().quicken(this);
-    Delta delta;
-    try {
-      delta = Delta.parse(submit.getDelta());
-    } catch (MalformedException e) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, String.valueOf(e.getMessage()));
-      return;
-    }
-    if (!Names.isConversation(submit.getConversation())) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "a conversation's id is host-domain/name");
-    } else if (!delta.writer().author().equals(address)) {
-      goodbye(Goodbye.Cause.BAD_REQUEST, "the delta's author is not " + address);
-    } else if (!sessions.holds(submit.getConversation())) {
-      sendElsewhere();
-    } else if (sessions.views().has(submit.getConversation()) || mayStart()) {
-      resume(submit.getConversation());
-      sessions.views().of(submit.getConversation()).submissions().submit(this, delta);
+  private void submit(ToShard.Submit submit) {
+    hasDeferred |= submit.afterDeferral();
+    if (sessions.views().has(submit.conversation()) || mayStart()) {
+      resume(submit.conversation());
+      sessions.views().of(submit.conversation()).submissions().submit(this, submit.delta());
     }
   }
 }

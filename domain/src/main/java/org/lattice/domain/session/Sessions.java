@@ -1,110 +1,94 @@
 package org.lattice.domain.session;
 
-import static org.lattice.domain.schedule.Nanos.SECOND;
-
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountRows;
-import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.passage.ToGateway.Stopped;
+import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.split.SharedAccounts;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
-import org.lattice.protocol.proto.ClientProto.ServerFrame;
-import org.lattice.protocol.proto.ClientProto.ServerMessage;
-import org.lattice.protocol.proto.ClientProto.Standby;
-import org.lattice.protocol.proto.ClientProto.Welcome;
 
-/** This node's clients: who may connect, and who must leave. */
+/** The clients of this copy of the shard: who may come, and who must leave. */
 public final class Sessions implements Ledger.Listener {
-  /** A client that has just come, or has just been asked to move, is left in peace. */
-  private static final long SETTLED_NANOS = 5 * SECOND;
-
-  private static final long LIST_AGAIN_NANOS = 2 * SECOND;
-  private static final long INVITE_AGAIN_NANOS = 60 * SECOND;
-
   private final Settings settings;
   private final SessionParts parts;
-  private final Loop loop;
+  private final Doors doors;
+  private final SharedAccounts shared;
   private final Loads snapshots;
   private final Views views;
   private final Inboxes inboxes;
-  private final Heartbeats heartbeats;
-  private final Outflow outflow;
-  private final Standbys standbys;
   private final IdleResumes idleResumes;
-
-  /** Those still to be invited, this time round, to keep a standby. */
-  private final Queue<Session> uninvited = new ArrayDeque<>();
-
-  /** Longest undisturbed first. */
-  private final LinkedHashSet<Session> all = new LinkedHashSet<>();
-
+  private final Set<Session> all = new LinkedHashSet<>();
   private final Map<String, AccountUse> accounts = new HashMap<>();
+  private boolean ended;
 
-  private long listedNanos;
-  private boolean serving;
-
-  public Sessions(Settings settings, SessionParts parts, Views views, Inboxes inboxes) {
+  public Sessions(
+      Settings settings,
+      SessionParts parts,
+      Doors doors,
+      SharedAccounts shared,
+      Views views,
+      Inboxes inboxes) {
     this.settings = settings;
     this.parts = parts;
-    this.loop = parts.loop();
-    this.snapshots = new Loads(loop);
-    this.listedNanos = loop.nanos();
+    this.doors = doors;
+    this.shared = shared;
+    this.snapshots = new Loads(parts.loop());
     this.views = views;
     this.inboxes = inboxes;
-    this.heartbeats = new Heartbeats(loop);
-    this.outflow = new Outflow(loop, heartbeats, settings.socketThreads());
     this.idleResumes = new IdleResumes(parts);
-    this.standbys = new Standbys(loop, settings.nodeUrls(), settings.node(), this::add);
   }
 
-  public ClientInput connect(ClientLink link) {
-    Session session = new Session(this, link);
-    add(session);
-    if (!serving) {
-      session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving");
-    } else if (!link.hasRoom()) {
-      standbys.dropOne();
+  /** The ledger has been opened. */
+  public void open() {
+    expectReturns();
+  }
+
+  /** A copy that may be behind its shard keeps no sessions. */
+  public void setServing(boolean serving) {
+    if (ended) {
+      return;
     }
-    return session;
-  }
-
-  private void add(Session session) {
-    if (all.add(session)) {
-      session.disturbedNanos = loop.nanos();
-      session.invitableNanos = loop.nanos();
-      heartbeats.add(session);
+    if (serving) {
+      doors.open(this, parts.ledger().keys());
+    } else {
+      expectReturns();
+      stop(Stopped.Why.BEHIND);
     }
   }
 
-  /** A node that may be behind its domain sends its clients to another. */
-  public void setServing(boolean now) {
-    serving = now;
-    if (!serving) {
-      all.forEach(
-          session -> session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is not serving"));
-      standbys.dropAll();
-    }
+  /** The shard's last entry before a split has been applied. */
+  public void endForSplit() {
+    inboxes.tellAllNow();
+    end(Stopped.Why.SPLITTING);
   }
 
-  /** The node may soon stop serving. Its clients should look for another now. */
-  public void seemsCutOff() {
-    heartbeats.warn();
+  public void close() {
+    end(Stopped.Why.REPAIRING);
+  }
+
+  /** This store serves nobody again. */
+  private void end(Stopped.Why why) {
+    if (!ended) {
+      ended = true;
+      stop(why);
+    }
   }
 
   /** Gives the host of each writer that has unsaved edits here, and how long one has waited. */
@@ -112,12 +96,9 @@ public final class Sessions implements Ledger.Listener {
     all.forEach(session -> session.runs.forEach(run -> run.reportWait(waits)));
   }
 
+  /** At the root, these are all of the node's clients. */
   public int count() {
     return all.size();
-  }
-
-  public int standbyCount() {
-    return standbys.count();
   }
 
   @Override
@@ -128,23 +109,28 @@ public final class Sessions implements Ledger.Listener {
   /** Ends the sessions whose token is no longer valid. */
   @Override
   public void applied(Command command) {
-    Set<String> addresses = new HashSet<>();
-    AccountRows.threatenedBy(command)
-        .forEach(name -> addresses.add(name + "@" + settings.domain()));
-    if (!addresses.isEmpty()) {
-      all.stream()
-          .filter(session -> addresses.contains(session.address()))
-          .filter(session -> owner(session.tokenKey()) == null)
-          .forEach(session -> session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked"));
+    for (String name : AccountRows.threatenedBy(command)) {
+      AccountUse account = accounts.get(name + "@" + settings.domain());
+      for (Session session : account == null ? Set.<Session>of() : account.sessions) {
+        if (owner(session.tokenKey()) == null) {
+          session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token was revoked");
+        }
+      }
     }
   }
 
-  boolean holds(String conversation) {
-    return parts.ledger().holds(conversation);
-  }
-
-  private @Nullable String owner(ByteString tokenKey) {
-    return new AccountRows(parts.ledger().store()).owner(tokenKey);
+  void receive(Door door, ToShard message) {
+    switch (message) {
+      case ToShard.Join join -> join(door, join);
+      case ToShard.Check check ->
+          door.send(new ToGateway.Checked(check.session(), owner(check.tokenKey()) != null));
+      default -> {
+        Session session = door.sessions.get(message.session());
+        if (session != null) {
+          session.receive(message);
+        }
+      }
+    }
   }
 
   Loads snapshots() {
@@ -152,7 +138,7 @@ public final class Sessions implements Ledger.Listener {
   }
 
   Loop loop() {
-    return loop;
+    return parts.loop();
   }
 
   Views views() {
@@ -163,138 +149,88 @@ public final class Sessions implements Ledger.Listener {
     return inboxes;
   }
 
-  void later(Runnable task) {
-    loop.execute(task);
-  }
-
-  /** An account's backlogs have one place in the background, however many connections it has. */
-  void giveTurns(Session session) {
-    ArrayDeque<Session> behind = session.account().behind;
-    behind.add(session);
-    if (behind.size() == 1) {
-      parts.inSteps(
-          () -> {
-            boolean more = behind.getFirst().catchUp();
-            Session served = behind.removeFirst();
-            if (more) {
-              behind.add(served);
-            }
-            return !behind.isEmpty();
-          });
-    }
-  }
-
-  void remove(Session session) {
-    all.remove(session);
-    standbys.remove(session);
-    if (--session.account().sessions == 0) {
-      accounts.remove(session.address());
-    }
-    heartbeats.remove(session);
-  }
-
-  void askToMove(int clients, String url) {
-    for (int left = clients; left > 0 && !all.isEmpty(); left--) {
-      Session session = all.getFirst();
-      if (loop.nanos() - session.disturbedNanos < SETTLED_NANOS) {
-        return;
-      }
-      session.disturbedNanos = loop.nanos();
-      all.addLast(session);
-      session.send(ServerFrame.newBuilder().setMoveTo(url).build().toByteString());
-    }
-  }
-
-  /**
-   * The clients beyond those that the siblings could take quickly by handshake are invited in turn,
-   * over and over. An invitation goes with the next frame, and one that has a standby ignores it.
-   */
-  void inviteStandbys(int clients, String url) {
-    long now = loop.nanos();
-    if (uninvited.isEmpty() && now - listedNanos >= LIST_AGAIN_NANOS) {
-      listedNanos = now;
-      all.stream()
-          .limit(Math.max(0, all.size() - settings.quickClients()))
-          .filter(session -> now - session.invitableNanos >= 0)
-          .forEach(uninvited::add);
-    }
-    for (int left = clients; left > 0 && !uninvited.isEmpty(); left--) {
-      Session session = uninvited.remove();
-      session.invitableNanos = now + INVITE_AGAIN_NANOS;
-      session.sendWithNext(ServerFrame.newBuilder().setStandbyAt(url).build().toByteString());
-    }
-  }
-
   IdleResumes idleResumes() {
     return idleResumes;
   }
 
-  Standbys standbys() {
-    return standbys;
+  void inSteps(BooleanSupplier step) {
+    parts.inSteps(step);
   }
 
-  /** It is shown nothing, so its token is checked only to keep strangers from holding sockets. */
-  void standBy(Session session, Standby standby) {
-    int node = standby.getNode();
-    if (node < 0
-        || node >= settings.nodeUrls().size()
-        || owner(Tokens.key(standby.getToken())) == null) {
-      Standbys.drop(session);
-    } else {
-      all.remove(session);
-      heartbeats.remove(session);
-      standbys.add(session, node);
+  void remove(Session session) {
+    all.remove(session);
+    session.door.sessions.remove(session.number);
+    if (session.account().sessions.remove(session) && session.account().sessions.isEmpty()) {
+      accounts.remove(session.address());
     }
   }
 
-  Heartbeats heartbeats() {
-    return heartbeats;
+  /** Clients wait for a shard only in a domain that has several. */
+  private void expectReturns() {
+    if (!parts.ledger().keys().equals(KeyRange.ALL)) {
+      inboxes.expectWatchers();
+    }
+  }
+
+  private void stop(Stopped.Why why) {
+    all.forEach(Session::close);
+    doors.shut(why);
   }
 
   /**
    * The token may have been issued or ended a moment ago, through another node. A whole crowd can
-   * pass one barrier, so each welcome, with the opens that waited for it, is a step of its own.
+   * pass one barrier, so each is admitted in a step of its own.
    */
-  void signIn(Session session, String token) {
-    standbys.remove(session);
-    add(session);
+  private void join(Door door, ToShard.Join join) {
+    Session session = new Session(this, door, join);
+    all.add(session);
+    door.sessions.put(session.number, session);
+    SessionParts own = parts.attempting(session::fail);
     BooleanSupplier step =
         () -> {
-          if (!session.isClosed() && !welcome(session, token)) {
-            session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
+          if (!admit(session)) {
+            admitOnceCaughtUp(session, own.loop());
           }
           return false;
         };
-    SessionParts own = parts.attempting(session::fail);
     own.barrier(() -> own.inSteps(step));
   }
 
-  Outflow outflow() {
-    return outflow;
+  /** A sign-in waits for no shard but the root, so this one may not have heard of it yet. */
+  private void admitOnceCaughtUp(Session session, Loop loop) {
+    var _ =
+        shared
+            .catchUp()
+            .whenComplete((_, failure) -> loop.execute(() -> lookAgain(session, failure == null)));
   }
 
-  private boolean welcome(Session session, String token) {
-    ByteString key = Tokens.key(token);
-    String name = owner(key);
+  private void lookAgain(Session session, boolean caughtUp) {
+    if (!caughtUp) {
+      session.goodbye(Goodbye.Cause.UNAVAILABLE, "the token cannot be checked now");
+    } else if (!admit(session)) {
+      session.goodbye(Goodbye.Cause.UNAUTHORIZED, "the token is not valid");
+    }
+  }
+
+  /** Returns false if it still needs an answer, because its token is unknown. */
+  private boolean admit(Session session) {
+    String name = session.isClosed() ? null : owner(session.tokenKey());
     if (name == null) {
-      return false;
+      return session.isClosed();
     }
     String address = name + "@" + settings.domain();
     AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse());
-    if (account.sessions >= settings.budget().sessionsOfAccount()) {
+    if (account.sessions.size() >= settings.budget().sessionsOfAccount()) {
       session.goodbye(Goodbye.Cause.UNAVAILABLE, "you have too many connections to this node");
       return true;
     }
-    account.sessions++;
-    Welcome.Builder welcome =
-        Welcome.newBuilder()
-            .setAddress(address)
-            .setSilenceMs(Heartbeats.SILENCE_MILLIS)
-            .setAnswerMs(Heartbeats.ANSWER_MILLIS)
-            .setNode(settings.node())
-            .addAllNodes(settings.nodeUrls());
-    session.send(ServerMessage.newBuilder().setWelcome(welcome));
-    session.welcome(address, key, account);
+    account.sessions.add(session);
+    idleResumes.arrived();
+    session.admit(address, account);
     return true;
+  }
+
+  private @Nullable String owner(ByteString tokenKey) {
+    return new AccountRows(parts.ledger().store()).owner(tokenKey);
   }
 }

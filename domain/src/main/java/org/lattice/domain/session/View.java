@@ -17,6 +17,7 @@ import org.lattice.domain.budget.Pool;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Alarm;
@@ -51,6 +52,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   private final Submissions submissions;
   private final Admission admission;
   private final Set<Viewer> viewers = new LinkedHashSet<>(4);
+  private final LiveViewers live = new LiveViewers();
   private final Holders holders;
   private final Alarm housekeeping;
 
@@ -117,6 +119,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   Submissions submissions() {
     return submissions;
+  }
+
+  LiveViewers live() {
+    return live;
   }
 
   Holders holders() {
@@ -188,13 +194,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   @Override
   public void show(Cursors cursors, long delayNanos) {
-    ByteString encoded = Messages.encode(ServerMessage.newBuilder().setCursors(cursors));
-    long byNanos = parts.loop().nanos() + delayNanos;
-    for (Viewer viewer : viewers) {
-      if (viewer.state == Viewer.State.LIVE) {
-        viewer.session.sendBy(byNanos, encoded, viewers.size());
-      }
-    }
+    live.send(new ToGateway.Presence(cursors, delayNanos, viewers.size()));
   }
 
   @Override
@@ -321,7 +321,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       owesLive = true;
     } else if (!known) {
       viewer.status = now;
-      viewer.session.send(ServerMessage.newBuilder().setStatus(now));
+      viewer.tell(ServerMessage.newBuilder().setStatus(now));
     }
   }
 
@@ -465,12 +465,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         }
       }
     }
-    ByteString update = null;
-    for (Viewer viewer : viewers) {
-      if (viewer.state == Viewer.State.LIVE) {
-        update = update != null ? update : Messages.encodeUpdate(copy.id(), versions);
-        viewer.session.sendLiveUpdate(update, viewers.size());
-      }
+    if (!live.isEmpty()) {
+      ByteString frame = Messages.encodeUpdate(copy.id(), versions);
+      live.send(new ToGateway.Update(copy.id(), frame, shown, shownHash, viewers.size()));
     }
     submissions.saved(versions);
     for (Op op : versions.getLast().entry().ops()) {

@@ -1,11 +1,19 @@
 package org.lattice.domain.session;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.current.HostQuestion;
+import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.passage.ToGateway.Shown;
+import org.lattice.domain.passage.ToShard;
+import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's interest in one conversation. */
@@ -24,6 +32,7 @@ final class Viewer {
 
   final Session session;
   final Open open;
+  private final long number;
   private final View view;
   State state = State.SYNCING;
 
@@ -52,11 +61,13 @@ final class Viewer {
 
   final long openedNanos;
 
-  Viewer(Session session, View view, Open open) {
+  Viewer(Session session, View view, ToShard.Open asked) {
     this.openedNanos = view.nanos();
     this.session = session;
     this.view = view;
-    this.open = open;
+    this.open = asked.open();
+    this.number = asked.viewer();
+    this.status = asked.status();
   }
 
   boolean resumes() {
@@ -70,12 +81,45 @@ final class Viewer {
     }
   }
 
+  void tell(ServerMessage.Builder message) {
+    session.send(
+        new ToGateway.Told(session.number, open.getConversation(), number, message.build()));
+  }
+
+  /** A snapshot or a leap, after which it is live. */
+  void showDocument(ByteString frame, Conversation document) {
+    show(Shown.Kind.DOCUMENT, frame, document.version(), document.hash());
+    goLive();
+  }
+
+  void showMissed(List<Version> versions) {
+    ByteString frame = Messages.encodeUpdate(open.getConversation(), versions);
+    position = versions.getLast().number();
+    session.countHistory(frame.size());
+    show(Shown.Kind.MISSED, frame, position, versions.getLast().hash());
+  }
+
+  /** From now on its gateway passes it the view's updates. */
+  void goLive() {
+    state = State.LIVE;
+    view.live().add(session.door);
+    session.send(new ToGateway.Live(session.number, open.getConversation(), number));
+  }
+
+  private void show(Shown.Kind kind, ByteString frame, long version, ByteString hash) {
+    session.send(
+        new Shown(session.number, open.getConversation(), number, kind, frame, version, hash));
+  }
+
   void close(Closed.Cause cause) {
-    session.sendClosed(open.getConversation(), cause);
+    session.sendClosed(open.getConversation(), number, cause);
     leave();
   }
 
   void leave() {
+    if (state == State.LIVE) {
+      view.live().remove(session.door);
+    }
     if (state != State.GONE) {
       state = State.GONE;
       session.forget(open.getConversation());

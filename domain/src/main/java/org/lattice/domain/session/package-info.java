@@ -1,2 +1,2 @@
-/** Clients: what they open, see and submit. */
+/** What clients open, see and submit in one shard. */
 package org.lattice.domain.session;

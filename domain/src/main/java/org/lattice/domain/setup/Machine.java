@@ -23,6 +23,16 @@ public interface Machine {
   /** On the shard's loop: its store has been opened, and nothing has been applied to it yet. */
   default void opened(int shard) {}
 
+  /** The loops that serve clients' sockets. With none, everything runs on the root's. */
+  List<Loop> socketLoops();
+
+  /**
+   * From one of those to a shard's loop. It may hold the first up while the second is far behind.
+   */
+  Way inward(Loop socketLoop, Loop shardLoop);
+
+  Way outward(Loop shardLoop, Loop socketLoop);
+
   /** What one shard runs on. Shards may share a loop. See {@link Environment}. */
   record Equipment(
       Loop loop,

@@ -15,6 +15,7 @@ import org.lattice.document.Ops;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Update;
 
@@ -47,7 +48,11 @@ final class MessagesTest {
               .setTimeMs(millis)
               .addAllOps(entry.ops().stream().map(Ops::encode).toList());
           assertThat(Messages.encodeUpdate(ID, versions))
-              .isEqualTo(Messages.encode(ServerMessage.newBuilder().setUpdate(expected)));
+              .isEqualTo(
+                  ServerFrame.newBuilder()
+                      .addMessages(ServerMessage.newBuilder().setUpdate(expected))
+                      .build()
+                      .toByteString());
         }
       }
     }

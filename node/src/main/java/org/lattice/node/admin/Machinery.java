@@ -2,6 +2,7 @@ package org.lattice.node.admin;
 
 import java.util.List;
 import org.lattice.domain.Domain;
+import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.NodeKeys;
@@ -14,6 +15,7 @@ import org.lattice.replication.Replica;
 public record Machinery(
     NodeConfig config,
     Loop loop,
+    List<NettyLoop> socketLoops,
     Domain domain,
     Replica log,
     TcpSiblings siblings,

@@ -11,7 +11,6 @@ final class MeterText {
 
   private MeterText() {}
 
-  /** On the loop's thread. */
   static String of(Meters meters) {
     var out = new MeterText();
     meters

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.network.NettyLoop;
 import org.lattice.network.monitor.MetricsPage;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -20,6 +21,7 @@ import org.lattice.node.http.Router;
 import org.lattice.node.http.Traffic;
 import org.lattice.node.http.Worker;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Meters;
 
 /** A node's figures in Prometheus's text format. */
 final class Metrics implements Router.Handler {
@@ -42,15 +44,26 @@ final class Metrics implements Router.Handler {
     NodeStatus status = NodeStatus.of(node, problems);
     addDomain(page, status);
     addLoop(page, node.loop());
-    page.addFormatted(MeterText.of(node.loop().meters()));
+    Meters meters = new Meters(System::nanoTime).add(node.loop().meters(), _ -> true);
     addRelays(page, status.relays());
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(
         () -> {
+          addSocketLoops(meters);
+          page.addFormatted(MeterText.of(meters));
           addProcess(page);
           return Response.bytes(MetricsPage.CONTENT_TYPE, page.toBytes());
         });
+  }
+
+  /** The turns that are reported are those of the node's own loop. */
+  private void addSocketLoops(Meters meters) {
+    for (NettyLoop loop : node.socketLoops()) {
+      if (!loop.equals(node.loop())) {
+        loop.call(() -> meters.add(loop.meters(), stage -> !stage.equals("loop_turn")));
+      }
+    }
   }
 
   private static void addDomain(MetricsPage page, NodeStatus status) {

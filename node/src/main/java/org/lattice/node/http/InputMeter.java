@@ -48,7 +48,7 @@ final class InputMeter extends ChannelDuplexHandler {
     this.memory = memory;
   }
 
-  /** Passes on a whole request or message, as a task for the node's loop. */
+  /** Passes on a whole request, as a task for the node's loop. */
   void toNode(int bytes, Runnable task) {
     finished();
     waitingBytes.addAndGet(MESSAGE_BYTES + bytes);

@@ -1,8 +1,9 @@
 package org.lattice.node.http;
 
 import com.google.protobuf.ByteString;
+import org.lattice.platform.Loop;
 
-/** A WebSocket of binary messages, as the node's loop uses it. */
+/** A WebSocket of binary messages, used on the loop that serves its socket. */
 public final class WebSocket {
   /** The largest message that a client may send. */
   public static final int MAX_MESSAGE_BYTES = 4 << 20;
@@ -17,7 +18,7 @@ public final class WebSocket {
   private static final int MESSAGE_BYTES = 64;
 
   /**
-   * Called on the node's loop, never from inside a call to the socket. An exception from {@link
+   * Called on the socket's loop, never from inside a call to the socket. An exception from {@link
    * #receive} closes that socket.
    */
   public interface Listener {
@@ -26,29 +27,27 @@ public final class WebSocket {
     void closed();
   }
 
-  private final SocketThread thread;
+  private final Loop loop;
   private final WebSocketConnection connection;
   private final ConnectionMemory memory;
   private final Traffic traffic;
-  private long sentBytes;
   private long earlyBytes;
   private boolean signedIn;
   private boolean backlogged;
 
-  WebSocket(
-      SocketThread thread,
-      WebSocketConnection connection,
-      ConnectionMemory memory,
-      Traffic traffic) {
-    this.thread = thread;
+  WebSocket(Loop loop, WebSocketConnection connection, ConnectionMemory memory, Traffic traffic) {
+    this.loop = loop;
     this.connection = connection;
     this.memory = memory;
     this.traffic = traffic;
   }
 
+  public Loop loop() {
+    return loop;
+  }
+
   public void send(ByteString message) {
-    sentBytes += message.size();
-    thread.fromNode(() -> connection.send(message));
+    connection.send(message);
   }
 
   /** From now on, what it holds counts against this account's share of memory. */
@@ -66,7 +65,7 @@ public final class WebSocket {
     boolean much = bytes > ConnectionMemory.PIECE_BYTES;
     if (much != backlogged) {
       backlogged = much;
-      thread.fromNode(() -> connection.setBacklogged(much));
+      connection.setBacklogged(much);
     }
   }
 
@@ -92,11 +91,11 @@ public final class WebSocket {
 
   /** Bytes waiting for the client to read. */
   public long queuedBytes() {
-    return sentBytes - connection.goneBytes();
+    return connection.queuedBytes();
   }
 
   /** Sends what is queued, if the client reads it soon, and then closes. */
   public void close() {
-    thread.fromNode(connection::close);
+    connection.close();
   }
 }

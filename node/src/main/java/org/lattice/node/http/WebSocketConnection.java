@@ -43,7 +43,6 @@ final class WebSocketConnection {
   /** Up to this much may be one update that a crowd shares, so it counts only once it is stuck. */
   private static final long PASSING_BYTES = 2 << 20;
 
-  private final SocketThread thread;
   private final NettyLoop loop;
   private final Channel channel;
 
@@ -66,12 +65,11 @@ final class WebSocketConnection {
   private boolean closing;
 
   private long takenBytes;
-  private volatile long goneBytes;
 
-  /** The node's loop's. Set before anything is handed to it. */
+  /** Set before anything is read. */
   private WebSocket.@Nullable Listener listener;
 
-  /** The node's loop's. The listener has thrown, and gets no more messages. */
+  /** The listener has thrown, and gets no more messages. */
   private boolean failed;
 
   WebSocketConnection(
@@ -80,24 +78,22 @@ final class WebSocketConnection {
       Traffic traffic,
       InputMeter meter,
       ConnectionMemory memory) {
-    this.thread = thread;
     this.loop = thread.loop;
     this.channel = channel;
     this.output = channel.pipeline().context(meter);
     this.traffic = traffic;
     this.meter = meter;
     this.memory = memory;
-    this.socket = new WebSocket(thread, this, memory, traffic);
+    this.socket = new WebSocket(loop, this, memory, traffic);
   }
 
   void start(Function<WebSocket, WebSocket.Listener> accept) {
     memory.onShed(loop, this::shed);
     setDeadline(FIRST_MESSAGE_NANOS);
-    thread.toNode(() -> listener = accept.apply(socket));
+    loop.guard(() -> listener = accept.apply(socket));
     channel.pipeline().addLast(new Reader());
   }
 
-  /** On the node's loop. */
   private void deliver(ByteString message) {
     if (failed) {
       return;
@@ -108,7 +104,7 @@ final class WebSocketConnection {
     } catch (RuntimeException e) {
       LOG.error("A client's message failed", e);
       failed = true;
-      thread.fromNode(() -> close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR));
+      close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR);
     }
   }
 
@@ -118,7 +114,6 @@ final class WebSocketConnection {
     enqueue(FrameQueue.BINARY, message);
   }
 
-  /** For any thread. */
   void keepPlace() {
     traffic.places.keep(channel);
   }
@@ -143,9 +138,8 @@ final class WebSocketConnection {
     meter.setBacklogged(backlogged);
   }
 
-  /** How much of all that it was given to send no longer waits. For any thread. */
-  long goneBytes() {
-    return goneBytes;
+  long queuedBytes() {
+    return queue.bytes();
   }
 
   void close() {
@@ -234,7 +228,6 @@ final class WebSocketConnection {
     } else {
       memory.setOutput(held + ConnectionMemory.PIECE_BYTES);
     }
-    goneBytes = takenBytes - queue.bytes();
     meter.setOutputBehind(queue.bytes() >= STOP_READING_BYTES);
   }
 
@@ -256,7 +249,8 @@ final class WebSocketConnection {
             pongWhileSilent();
           }
           traffic.framesReceived.increment();
-          meter.toNode(payload.size(), () -> deliver(payload));
+          meter.finished();
+          loop.guard(() -> deliver(payload));
         }
         case PingWebSocketFrame _ -> {
           unansweredPing = payload;
@@ -279,7 +273,7 @@ final class WebSocketConnection {
     public void channelInactive(ChannelHandlerContext context) {
       abort();
       clearDeadline();
-      thread.toNode(() -> requireNonNull(listener).closed());
+      loop.guard(() -> requireNonNull(listener).closed());
     }
 
     @Override

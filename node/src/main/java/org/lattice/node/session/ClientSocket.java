@@ -1,18 +1,27 @@
 package org.lattice.node.session;
 
 import com.google.protobuf.ByteString;
-import org.lattice.domain.Domain;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import java.util.List;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.WebSocket;
 
-/** Joins a client's WebSocket to the domain, which does all the rest. */
+/** Joins a client's WebSocket to the gateway of its thread, which does all the rest. */
 public final class ClientSocket {
   private ClientSocket() {}
 
-  public static Response accept(Domain domain) {
-    return Response.webSocket(socket -> new Inward(domain.connect(new Outward(socket))));
+  public static Response accept(List<Gateway> gateways) {
+    return Response.webSocket(
+        socket -> {
+          Gateway gateway =
+              gateways.stream()
+                  .filter(it -> it.loop().equals(socket.loop()))
+                  .findAny()
+                  .orElseThrow();
+          return new Inward(gateway.connect(new Outward(socket)));
+        });
   }
 
   private record Inward(ClientInput connection) implements WebSocket.Listener {

@@ -140,12 +140,13 @@ class WebSocketTest {
     return ByteString.copyFrom(bytes);
   }
 
-  private void onLoop(Runnable task) {
-    loop.call(
-        () -> {
-          task.run();
-          return true;
-        });
+  private static void onLoop(WebSocket socket, Runnable task) {
+    ((NettyLoop) socket.loop())
+        .call(
+            () -> {
+              task.run();
+              return true;
+            });
   }
 
   @Test
@@ -166,6 +167,7 @@ class WebSocketTest {
     List<ByteString> messages = new ArrayList<>();
     new Random(1).ints(3000, 0, 400).forEach(size -> messages.add(bytes(size)));
     onLoop(
+        socket,
         () -> {
           messages.forEach(socket::send);
           socket.close();
@@ -220,7 +222,7 @@ class WebSocketTest {
       WebSocket stalled = accepted.take();
       ByteString megabyte = bytes(1 << 20);
       while (closed.isEmpty()) {
-        onLoop(() -> stalled.send(megabyte));
+        onLoop(stalled, () -> stalled.send(megabyte));
       }
       assertThat(loop.call(server.traffic()::connectionsShed)).isEqualTo(1);
       assertThat(loop.call(server.traffic()::queuedOutputBytes)).isZero();
@@ -247,7 +249,7 @@ class WebSocketTest {
   }
 
   @Test
-  void stopsReadingAFloodWhileTheNodeIsBusyAndThenPassesOnAllOfIt() throws Exception {
+  void stopsReadingAFloodWhileItsLoopIsBusyAndThenPassesOnAllOfIt() throws Exception {
     int frameBytes = 1 << 10;
     ByteBuffer frames = ByteBuffer.allocate(64 << 20);
     while (frames.hasRemaining()) {
@@ -256,8 +258,7 @@ class WebSocketTest {
     }
     var resume = new CompletableFuture<Boolean>();
     try (Socket client = connectWithoutReading()) {
-      accepted.take();
-      loop.execute(resume::join);
+      accepted.take().loop().execute(resume::join);
       var writer = Executors.newSingleThreadExecutor();
       var written = writer.submit(() -> write(client, frames.array()));
       writer.shutdown();

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * What the logic on one loop counts and times. A meter is made when it is first named, lasts as
@@ -37,6 +38,19 @@ public final class Meters {
   /** It is exported as {@code lattice_NAME_total}, with {@code help} as its description. */
   public Counter counter(String name, String help) {
     return counters.computeIfAbsent(name, _ -> new Counter(help));
+  }
+
+  /** Adds another loop's figures, with some of its stages. On that loop, and to a spare copy. */
+  public Meters add(Meters other, Predicate<String> stagesTaken) {
+    other.stages.forEach(
+        (name, stage) -> {
+          if (stagesTaken.test(name)) {
+            stage(name).add(stage);
+          }
+        });
+    other.queues.forEach((name, queue) -> queue(name).add(queue));
+    other.counters.forEach((name, counter) -> counter(name, counter.help()).add(counter.value()));
+    return this;
   }
 
   public Map<String, Stage> stages() {

@@ -21,6 +21,12 @@ public final class QueueMeter {
     parked += amount;
   }
 
+  void add(QueueMeter other) {
+    held += other.held;
+    dropped += other.dropped;
+    parked += other.parked;
+  }
+
   public long held() {
     return held;
   }

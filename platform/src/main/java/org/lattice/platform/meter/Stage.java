@@ -1,6 +1,7 @@
 package org.lattice.platform.meter;
 
 import com.google.common.primitives.ImmutableLongArray;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.lattice.platform.LruMap;
@@ -81,6 +82,11 @@ public final class Stage {
     if (sinceNanos != null) {
       record(clock.getAsLong() - sinceNanos);
     }
+  }
+
+  void add(Stage other) {
+    Arrays.setAll(buckets, bucket -> buckets[bucket] + other.buckets[bucket]);
+    sumNanos += other.sumNanos;
   }
 
   public long samplesIn(int bucket) {

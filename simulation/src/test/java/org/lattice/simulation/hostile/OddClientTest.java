@@ -20,8 +20,8 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Step;
 import org.lattice.document.WriterId;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Cursor;
@@ -66,7 +66,7 @@ class OddClientTest {
     for (int writer = 1; writer <= CONNECTIONS; writer++) {
       String address = mutator.oneOf(WRITERS);
       var nodes = federation.domain(Names.domainOf(address)).nodes();
-      ClientInput connection = mutator.oneOf(nodes).domain().connect(new Deaf());
+      ClientInput connection = mutator.oneOf(nodes).connect(new Deaf());
       List<ClientMessage.Builder> script =
           script(federation.account(address).token(), new WriterId(address, writer), alice);
       mutator.mutate(mutator.oneOf(script));
@@ -100,7 +100,7 @@ class OddClientTest {
 
     for (int kind = 2; kind < 7; kind++) {
       List<ClientMessage.Builder> script = script(token, new WriterId(amy, kind), alice);
-      ClientInput connection = federation.domain("a.test").leader().domain().connect(new Deaf());
+      ClientInput connection = federation.domain("a.test").leader().connect(new Deaf());
       connection.receive(frame(script.get(1)).concat(frame(script.get(2))));
       federation.runFor(ofSeconds(1));
       mutator.mutate(script.get(kind));

@@ -1,8 +1,8 @@
 package org.lattice.simulation.hostile;
 
 import com.google.protobuf.ByteString;
-import org.lattice.domain.session.ClientInput;
-import org.lattice.domain.session.ClientLink;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.simulation.SimulatedNode;
 
@@ -15,7 +15,7 @@ final class RawConnection implements ClientLink {
 
   RawConnection(SimulatedNode node, String token) {
     node.process().onKill(this::close);
-    connection = node.domain().connect(this);
+    connection = node.connect(this);
     ClientFrame.Builder frame = ClientFrame.newBuilder();
     frame.addMessagesBuilder().getHelloBuilder().setProtocol(1).setToken(token);
     send(frame);

@@ -1,5 +1,6 @@
 package org.lattice.simulation.random;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -110,14 +111,17 @@ class SplitRunTest {
       World world = new World(federation, checker, dice, new Tally(), trace);
       List<Fault> faults = new ArrayList<>(AIMED);
       faults.addAll(OTHERS);
+      // Each socket has conversations that splits will part.
+      Map<String, List<User>> devices = new HashMap<>();
+      PEOPLE.forEach(one -> devices.put(one, List.of(userOf(one), userOf(one))));
       for (int i = 0; i < CONVERSATIONS; i++) {
         String name = "pad" + dice.between(0, 1 << 20) + "-" + i;
         String creator = dice.oneIn(4) ? BOB : ALICE;
         String id = Names.domainOf(creator) + "/" + name;
         List<String> others = PEOPLE.stream().filter(one -> !one.equals(creator)).toList();
         ids.add(id);
-        opens.add(userOf(creator, id).create(name, ">", others));
-        opens.add(userOf(dice.pick(others), id).open(id));
+        opens.add(dice.pick(requireNonNull(devices.get(creator))).create(name, ">", others));
+        opens.add(dice.pick(requireNonNull(devices.get(dice.pick(others)))).open(id));
       }
       nemesis = new Nemesis(world, new Strangers(federation), faults);
     }
@@ -138,7 +142,7 @@ class SplitRunTest {
         if (dice.oneIn(10)) {
           // A newcomer must be shown all that was saved, by whichever shard it reaches.
           String id = dice.pick(ids);
-          opens.add(userOf(dice.pick(PEOPLE), id).client().open(id, new ConversationListener() {}));
+          opens.add(userOf(dice.pick(PEOPLE)).client().open(id, new ConversationListener() {}));
         }
       }
       nemesis.heal();
@@ -160,11 +164,9 @@ class SplitRunTest {
       assertThat(shown).isEqualTo(2 * typed);
     }
 
-    private User userOf(String address, String id) {
+    private User userOf(String address) {
       federation.account(address);
-      User user = federation.user(address, dice.between(0, 2), checker.client(address));
-      user.transport().aimAt(id);
-      return user;
+      return federation.user(address, dice.between(0, 2), checker.client(address));
     }
 
     private void split() {

@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 
@@ -14,13 +15,16 @@ final class OutflowTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess process = scheduler.newProcess("node");
 
-  @SuppressWarnings("NullAway") // A session that only stands in line uses neither.
-  private final List<Session> sessions =
-      Stream.generate(() -> new Session(null, null)).limit(2000).toList();
+  private final Gateway gateway =
+      new Gateway(Settings.of("a.test", 0, List.of("http://a.test")), process, true);
+
+  @SuppressWarnings("NullAway") // A connection that only stands in line needs no link.
+  private final List<Connection> connections =
+      Stream.generate(() -> new Connection(gateway, null)).limit(2000).toList();
 
   @Test
   void theLineOfAFullLoopMovesByTheClockHoweverFewItsTurns() {
-    queueAllOnAFullLoop(0);
+    queueAllOnAFullLoop(true);
     scheduler.runFor(ofMillis(100));
     assertThat(waiting()).isBetween(500L, 1500L);
     scheduler.runFor(ofMillis(140));
@@ -28,21 +32,21 @@ final class OutflowTest {
   }
 
   @Test
-  void aFullLoopHoldsNothingBackFromOtherThreads() {
-    queueAllOnAFullLoop(1);
+  void aFullLoopHoldsNothingBackIfNoShardSharesIt() {
+    queueAllOnAFullLoop(false);
     scheduler.runFor(ofMillis(1));
     assertThat(waiting()).isZero();
   }
 
-  private void queueAllOnAFullLoop(int socketThreads) {
-    Outflow outflow = new Outflow(process, new Heartbeats(process), socketThreads);
+  private void queueAllOnAFullLoop(boolean sharesLoop) {
+    Outflow outflow = new Outflow(process, gateway.heartbeats(), sharesLoop);
     process.saturate();
     scheduler.runFor(ofMinutes(1));
     process.setTaskCost(ofMillis(20));
-    sessions.forEach(outflow::writeSoon);
+    connections.forEach(outflow::writeSoon);
   }
 
   private long waiting() {
-    return sessions.stream().filter(session -> session.line != null).count();
+    return connections.stream().filter(connection -> connection.line != null).count();
   }
 }

@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

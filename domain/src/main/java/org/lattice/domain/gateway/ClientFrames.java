@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -13,8 +13,10 @@ import java.util.List;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
-/** Parses clients' frames into messages that hold little more than their bytes. */
+/** Parses clients' frames into messages that hold little more than their bytes, and makes ours. */
 final class ClientFrames {
   /** Kept, an unknown field can take a hundred times its size. */
   private static final Parser<ClientFrame> PARSER =
@@ -27,6 +29,11 @@ final class ClientFrames {
   private static final int MOST_FIELDS = 8192;
 
   private ClientFrames() {}
+
+  /** Frames that are joined end to end are one frame. */
+  static ByteString of(ServerMessage message) {
+    return ServerFrame.newBuilder().addMessages(message).build().toByteString();
+  }
 
   /** What a frame counts for while it is kept. */
   static int weight(ByteString frame) {

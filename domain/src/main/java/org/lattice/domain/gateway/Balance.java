@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
@@ -61,7 +61,7 @@ public final class Balance {
 
   private final Settings settings;
   private final Loop loop;
-  private final Sessions sessions;
+  private final List<Gateway> gateways;
   private final Consumer<NodeLoad> siblings;
   private final Load load;
   private final Alarm tick;
@@ -75,13 +75,16 @@ public final class Balance {
   private double owedInvitations;
   private long ticks;
   private int ticksWithOneAway;
+  private boolean siblingAway;
 
   private record Report(int node, NodeLoad nodeLoad, long nanos) {}
 
-  public Balance(Settings settings, Loop loop, Sessions sessions, Consumer<NodeLoad> siblings) {
+  /** The root's steers all of the node's gateways. Another shard's has none, and is idle. */
+  public Balance(
+      Settings settings, Loop loop, List<Gateway> gateways, Consumer<NodeLoad> siblings) {
     this.settings = settings;
     this.loop = loop;
-    this.sessions = sessions;
+    this.gateways = gateways;
     this.siblings = siblings;
     this.load = new Load(loop);
     this.tick = new Alarm(loop, this::tick);
@@ -89,7 +92,7 @@ public final class Balance {
 
   public void changed(boolean serving, boolean nowLeading) {
     leading = nowLeading;
-    if (serving) {
+    if (serving && !gateways.isEmpty()) {
       tick.within(0);
     } else {
       tick.clear();
@@ -103,7 +106,7 @@ public final class Balance {
 
   private void tick() {
     reports.values().removeIf(report -> loop.nanos() - report.nanos() > FRESH_NANOS);
-    int all = sessions.count();
+    int all = clients();
     int most = all;
     for (Report report : reports.values()) {
       all += report.nodeLoad().getClients();
@@ -111,7 +114,7 @@ public final class Balance {
     }
     int nodes = settings.nodeUrls().size();
     if ((long) most * nodes < settings.crowd()) {
-      sessions.heartbeats().setSiblingAway(false);
+      setSiblingAway(false);
       tick.after(QUIET_TICK_NANOS);
       return;
     }
@@ -127,24 +130,40 @@ public final class Balance {
     }
     // A node that hears from nobody is more likely cut off itself.
     boolean oneAway = reports.size() == nodes - 2 && !reports.isEmpty();
-    sessions.heartbeats().setSiblingAway(oneAway);
+    setSiblingAway(oneAway);
     ticksWithOneAway = oneAway ? ticksWithOneAway + 1 : 0;
     if (ticksWithOneAway > TICKS_UNTIL_FAILED) {
       IntStream.range(0, nodes)
           .filter(node -> node != settings.node() && !reports.containsKey(node))
-          .forEach(node -> sessions.standbys().call(node, CALLS_PER_TICK));
+          .forEach(this::callStandbys);
     }
     tick.after(TICK_NANOS);
   }
 
+  private int clients() {
+    return gateways.stream().mapToInt(Gateway::clients).sum();
+  }
+
+  private void setSiblingAway(boolean away) {
+    if (away != siblingAway) {
+      siblingAway = away;
+      gateways.forEach(gateway -> gateway.post(() -> gateway.heartbeats().setSiblingAway(away)));
+    }
+  }
+
+  private void callStandbys(int node) {
+    int each = Math.ceilDiv(CALLS_PER_TICK, gateways.size());
+    gateways.forEach(gateway -> gateway.post(() -> gateway.standbys().call(node, each)));
+  }
+
+  /** A node is as busy as the busiest thread that a client needs. */
   private NodeLoad measure() {
     double share = load.share();
+    for (Gateway gateway : gateways) {
+      share = Math.max(share, gateway.busyShare());
+    }
     busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
-    return NodeLoad.newBuilder()
-        .setClients(sessions.count())
-        .setBusy(busy)
-        .setLeads(leading)
-        .build();
+    return NodeLoad.newBuilder().setClients(clients()).setBusy(busy).setLeads(leading).build();
   }
 
   /** Returns whether that takes all the handshakes that a sibling has time for. */
@@ -154,7 +173,12 @@ public final class Balance {
     double difference = room(roomiest.nodeLoad(), all) - room(own, all) - TOLERATED;
     double perSecond = Math.clamp(GAIN * all * difference, 0, mostPerSecond(roomiest));
     owedMoves += perSecond * TICK_NANOS / SECOND;
-    sessions.askToMove((int) owedMoves, settings.nodeUrls().get(roomiest.node()));
+    int moves = (int) owedMoves;
+    String url = settings.nodeUrls().get(roomiest.node());
+    if (moves > 0) {
+      Gateway fullest = Collections.max(gateways, Comparator.comparingInt(Gateway::clients));
+      fullest.post(() -> fullest.connections().askToMove(moves, url));
+    }
     owedMoves %= 1;
     return perSecond >= mostPerSecond(roomiest);
   }
@@ -162,10 +186,14 @@ public final class Balance {
   /** To each sibling in turn, so that they would share this node's clients. */
   private void invite() {
     List<Report> siblings = List.copyOf(reports.values());
+    Gateway gateway = gateways.get((int) (ticks / siblings.size() % gateways.size()));
+    long quick = settings.quickClients() / gateways.size();
     for (int i = 0; i < siblings.size(); i++) {
       Report next = siblings.get((int) ((ticks + i) % siblings.size()));
       owedInvitations += mostPerSecond(next) * TICK_NANOS / SECOND / siblings.size();
-      sessions.inviteStandbys((int) owedInvitations, settings.nodeUrls().get(next.node()));
+      int invitations = (int) owedInvitations;
+      String url = settings.nodeUrls().get(next.node());
+      gateway.post(() -> gateway.connections().inviteStandbys(invitations, quick, url));
       owedInvitations %= 1;
     }
   }

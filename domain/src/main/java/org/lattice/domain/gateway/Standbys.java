@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -16,36 +16,39 @@ import org.lattice.protocol.proto.ClientProto.ServerFrame;
  * journal/standby-sockets.md.
  */
 final class Standbys {
-  private final List<LinkedHashSet<Session>> byNode = new ArrayList<>();
+  private final List<LinkedHashSet<Connection>> byNode = new ArrayList<>();
   private final ByteString come;
   private final QueueMeter meter;
-  private final Consumer<Session> recalled;
+  private final Consumer<Connection> recalled;
 
   /** {@code recalled} makes one an ordinary connection again. */
-  Standbys(Loop loop, List<String> nodeUrls, int ownNode, Consumer<Session> recalled) {
+  Standbys(Loop loop, List<String> nodeUrls, int ownNode, Consumer<Connection> recalled) {
     this.recalled = recalled;
     nodeUrls.forEach(_ -> byNode.add(new LinkedHashSet<>()));
     come = ServerFrame.newBuilder().setMoveTo(nodeUrls.get(ownNode)).build().toByteString();
     meter = loop.meters().queue("standbys");
   }
 
-  void add(Session session, int node) {
-    byNode.get(node).add(session);
+  void add(Connection connection, int node) {
+    byNode.get(node).add(connection);
     meter.holds(count());
   }
 
-  void remove(Session session) {
-    byNode.forEach(standbys -> standbys.remove(session));
-    meter.holds(count());
+  void remove(Connection connection) {
+    for (LinkedHashSet<Connection> standbys : byNode) {
+      if (standbys.remove(connection)) {
+        meter.holds(count());
+      }
+    }
   }
 
   /** Tells some of a missing node's clients to use their socket here. */
   void call(int node, int clients) {
-    LinkedHashSet<Session> standbys = byNode.get(node);
+    LinkedHashSet<Connection> standbys = byNode.get(node);
     for (int left = clients; left > 0 && !standbys.isEmpty(); left--) {
-      Session session = standbys.removeFirst();
-      recalled.accept(session);
-      session.send(come);
+      Connection connection = standbys.removeFirst();
+      recalled.accept(connection);
+      connection.send(come);
     }
     meter.holds(count());
   }
@@ -66,7 +69,7 @@ final class Standbys {
     return byNode.stream().mapToInt(LinkedHashSet::size).sum();
   }
 
-  static void drop(Session session) {
-    session.goodbye(Goodbye.Cause.UNAVAILABLE, "this node keeps no standby for you");
+  static void drop(Connection connection) {
+    connection.goodbye(Goodbye.Cause.UNAVAILABLE, "this node keeps no standby for you");
   }
 }

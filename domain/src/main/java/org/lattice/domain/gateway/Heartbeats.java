@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
@@ -44,6 +45,7 @@ final class Heartbeats {
       ServerFrame.newBuilder().setNextMs(SILENCE_MILLIS).build().toByteString();
 
   private final Loop loop;
+  private final BooleanSupplier stuck;
   private final Counter sent;
   private final Alarm alarm;
   private final List<Pulse> pulses =
@@ -62,11 +64,11 @@ final class Heartbeats {
   private boolean idleUnwarned;
   private boolean siblingAway;
 
-  /** The sessions that have one gap between frames, longest without a frame first. */
+  /** The connections that have one gap between frames, longest without a frame first. */
   static final class Pulse {
     private final int rank;
     private final long slackNanos;
-    private final LinkedHashSet<Session> sessions = new LinkedHashSet<>();
+    private final LinkedHashSet<Connection> connections = new LinkedHashSet<>();
     private long gapNanos;
     private ByteString promise = ByteString.EMPTY;
 
@@ -84,29 +86,31 @@ final class Heartbeats {
     }
   }
 
-  Heartbeats(Loop loop) {
+  /** While a shard's thread is {@code stuck}, clients must find the node as silent as it is. */
+  Heartbeats(Loop loop, BooleanSupplier stuck) {
     this.loop = loop;
+    this.stuck = stuck;
     this.sent = loop.meters().counter("heartbeats_sent", "Frames sent to clients that were quiet.");
     this.alarm = new Alarm(loop, this::beat);
     this.latenessSeenNanos = loop.nanos();
     this.warnedNanos = loop.nanos() - WARNING_GAP_NANOS;
   }
 
-  void add(Session session) {
-    move(session, pulses.getLast(), loop.nanos());
+  void add(Connection connection) {
+    move(connection, pulses.getLast(), loop.nanos());
   }
 
-  void remove(Session session) {
-    if (session.pulse != null) {
-      session.pulse.sessions.remove(session);
-      session.pulse = null;
+  void remove(Connection connection) {
+    if (connection.pulse != null) {
+      connection.pulse.connections.remove(connection);
+      connection.pulse = null;
     }
   }
 
   /** The client has typed, or is about to be shown typing. */
-  void quicken(Session session) {
-    if (session.pulse != null && session.pulse != pulses.getFirst()) {
-      move(session, pulses.getFirst(), loop.nanos());
+  void quicken(Connection connection) {
+    if (connection.pulse != null && connection.pulse != pulses.getFirst()) {
+      move(connection, pulses.getFirst(), loop.nanos());
     }
   }
 
@@ -118,10 +122,10 @@ final class Heartbeats {
     siblingAway = away;
   }
 
-  /** Writes what the session has gathered. */
-  void write(Session session, long now) {
-    if (session.pulse != null) {
-      write(session, session.pulse, now);
+  /** Writes what the connection has gathered. */
+  void write(Connection connection, long now) {
+    if (connection.pulse != null) {
+      write(connection, connection.pulse, now);
     }
   }
 
@@ -146,33 +150,37 @@ final class Heartbeats {
   }
 
   private static void warn(Pulse pulse) {
-    pulse.sessions.forEach(session -> session.flush(OVERDUE));
+    pulse.connections.forEach(connection -> connection.flush(OVERDUE));
   }
 
-  private void write(Session session, Pulse pulse, long now) {
-    move(session, pulse, now);
-    session.flush(siblingAway ? STAY : pulse.promise);
+  private void write(Connection connection, Pulse pulse, long now) {
+    move(connection, pulse, now);
+    connection.flush(siblingAway ? STAY : pulse.promise);
   }
 
-  private void move(Session session, Pulse pulse, long now) {
-    if (session.pulse != pulse) {
-      remove(session);
-      session.pulse = pulse;
+  private void move(Connection connection, Pulse pulse, long now) {
+    if (connection.pulse != pulse) {
+      remove(connection);
+      connection.pulse = pulse;
       alarm.within(pulse.gapNanos);
     }
-    pulse.sessions.addLast(session);
-    session.beatDueNanos = now + pulse.gapNanos;
+    pulse.connections.addLast(connection);
+    connection.beatDueNanos = now + pulse.gapNanos;
   }
 
   private void beat() {
+    if (stuck.getAsBoolean()) {
+      alarm.within(BATCH_NANOS);
+      return;
+    }
     long now = loop.nanos();
     budgetTheIdle();
     int writes = 0;
     for (Pulse pulse : pulses) {
       Pulse slower = pulses.get(Math.min(pulse.rank + 1, pulses.size() - 1));
-      while (!pulse.sessions.isEmpty()) {
-        Session session = pulse.sessions.getFirst();
-        long left = session.beatDueNanos - now;
+      while (!pulse.connections.isEmpty()) {
+        Connection connection = pulse.connections.getFirst();
+        long left = connection.beatDueNanos - now;
         if (left > 0
             || writes++ >= (-left > 2 * BATCH_NANOS ? LATE_WRITES_PER_TURN : WRITES_PER_TURN)) {
           alarm.within(left > 0 ? Math.max(left, BATCH_NANOS) : MILLI);
@@ -180,14 +188,14 @@ final class Heartbeats {
         }
         noteLateness(Math.max(0, -left - BATCH_NANOS), now);
         sent.add(1);
-        write(session, slower, now);
+        write(connection, slower, now);
       }
     }
   }
 
   private void budgetTheIdle() {
     Pulse idle = pulses.getLast();
-    long wanted = idle.sessions.size() * GAP_PER_IDLE_CLIENT_NANOS;
+    long wanted = idle.connections.size() * GAP_PER_IDLE_CLIENT_NANOS;
     // It shrinks slowly, so that nobody falls due much before those ahead in the line.
     long least = Math.max(IDLE_GAP_NANOS, idle.gapNanos - BATCH_NANOS / 4);
     idle.gapNanos = Math.clamp(wanted, least, LONGEST_GAP_NANOS);

@@ -1,4 +1,4 @@
-package org.lattice.domain.session;
+package org.lattice.domain.gateway;
 
 import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
@@ -12,9 +12,9 @@ import org.lattice.platform.meter.Stage;
 
 /**
  * Decides when clients' sockets are written. A write costs the same whatever it carries, so this is
- * the one queue in which waiting saves work. Sessions therefore stand in line, and only a few are
- * written in each turn of the loop: on a full node the log keeps its pace, and the line grows.
- * Where other threads do the writing, a full loop is no reason to wait.
+ * the one queue in which waiting saves work. Connections therefore stand in line, and only a few
+ * are written in each turn of the loop: on a full node the log keeps its pace, and the line grows.
+ * A gateway with a thread of its own delays no log, so there a full loop is no reason to wait.
  *
  * <p>The viewers of a crowded conversation have a line of their own, so that they delay nobody
  * else.
@@ -45,39 +45,37 @@ final class Outflow {
   private final Loop loop;
   private final Heartbeats heartbeats;
   private final Load load;
-  private final boolean writesOnLoop;
-  private final int threads;
+  private final boolean sharesLoop;
   private final Line ordinary;
   private final Line crowd;
 
-  Outflow(Loop loop, Heartbeats heartbeats, int socketThreads) {
-    this.writesOnLoop = socketThreads == 0;
-    this.threads = Math.max(1, socketThreads);
+  Outflow(Loop loop, Heartbeats heartbeats, boolean sharesLoop) {
+    this.sharesLoop = sharesLoop;
     this.loop = loop;
     this.heartbeats = heartbeats;
     this.load = new Load(loop);
     this.ordinary = new Line("client_write", 0);
-    this.crowd = new Line("crowd_write", PACED_WRITE_NANOS / threads);
+    this.crowd = new Line("crowd_write", PACED_WRITE_NANOS);
   }
 
-  void writeSoon(Session session) {
-    if (session.line != ordinary) {
-      ordinary.add(session);
+  void writeSoon(Connection connection) {
+    if (connection.line != ordinary) {
+      ordinary.add(connection);
     }
   }
 
-  void writeWithCrowd(Session session) {
-    if (session.line == null) {
-      crowd.add(session);
+  void writeWithCrowd(Connection connection) {
+    if (connection.line == null) {
+      crowd.add(connection);
     }
   }
 
-  /** Sessions with something to be written, in the order that they got it. */
+  /** Connections with something to be written, in the order that they got it. */
   final class Line {
     private final long leastNanosPerWrite;
     private final Stage waits;
     private final QueueMeter queue;
-    private final ArrayDeque<Session> sessions = new ArrayDeque<>();
+    private final ArrayDeque<Connection> connections = new ArrayDeque<>();
     private final Alarm turn = new Alarm(loop, this::write);
 
     /** How many are left of those that were waiting when this pass began. */
@@ -98,9 +96,9 @@ final class Outflow {
       this.leastNanosPerWrite = leastNanosPerWrite;
     }
 
-    private void add(Session session) {
-      session.line = this;
-      sessions.add(session);
+    private void add(Connection connection) {
+      connection.line = this;
+      connections.add(connection);
       waits.begin(joined++);
       if (!running) {
         running = true;
@@ -117,10 +115,9 @@ final class Outflow {
     private void write() {
       long now = loop.nanos();
       if (leftInPass == 0) {
-        passSize = sessions.size();
+        passSize = connections.size();
         leftInPass = passSize;
-        restUntilNanos =
-            now + Math.min(LONGEST_REST_NANOS, leftInPass * REST_PER_WRITE_NANOS / threads);
+        restUntilNanos = now + Math.min(LONGEST_REST_NANOS, leftInPass * REST_PER_WRITE_NANOS);
       }
       long pace = nanosPerWrite();
       int writes = (int) Math.min(leftInPass, mostWrites(pace, now));
@@ -128,16 +125,16 @@ final class Outflow {
       movedNanos = now;
       leftInPass -= writes;
       for (int i = 0; i < writes; i++) {
-        Session session = sessions.remove();
+        Connection connection = connections.remove();
         waits.end(left++);
         // Otherwise the other line has taken it over.
-        if (session.line == this) {
-          session.line = null;
-          heartbeats.write(session, now);
+        if (connection.line == this) {
+          connection.line = null;
+          heartbeats.write(connection, now);
         }
       }
-      queue.holds(sessions.size());
-      running = !sessions.isEmpty();
+      queue.holds(connections.size());
+      running = !connections.isEmpty();
       if (leftInPass == 0) {
         pause = Math.max(pause, restUntilNanos - now);
         restUntilNanos = now + pause;
@@ -149,14 +146,14 @@ final class Outflow {
 
     /** The pace is kept by the clock, since a full loop's turns are long and few. */
     private long mostWrites(long pace, long now) {
-      long each = writesOnLoop ? Math.max(pace, CATCH_UP_WRITE_NANOS) : pace;
+      long each = sharesLoop ? Math.max(pace, CATCH_UP_WRITE_NANOS) : pace;
       return each == 0 ? Long.MAX_VALUE : Math.max(WRITES_PER_TURN, (now - movedNanos) / each);
     }
 
     private long nanosPerWrite() {
-      double share = writesOnLoop ? load.share() : 0;
+      double share = sharesLoop ? load.share() : 0;
       long slowed = (long) (PACED_WRITE_NANOS * Math.max(0, share - FULL_SHARE) / (1.01 - share));
-      long slowest = LONGEST_WAIT_NANOS / Math.max(passSize, sessions.size());
+      long slowest = LONGEST_WAIT_NANOS / Math.max(passSize, connections.size());
       return Math.max(leastNanosPerWrite, Math.min(slowed, slowest));
     }
   }

@@ -1,0 +1,218 @@
+package org.lattice.domain.gateway;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.Tokens;
+import org.lattice.domain.passage.ToShard;
+import org.lattice.domain.setup.Settings;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Standby;
+import org.lattice.protocol.proto.ClientProto.Welcome;
+
+/** One client's connection: who it is, and what has gathered for its next write. */
+final class Connection {
+  private static final long MOST_UNREAD_BYTES = 8 << 20;
+
+  private final Gateway gateway;
+  private final ClientLink link;
+  private final Input input;
+  private final Dealings dealings;
+
+  /** Null once it has been released. */
+  Heartbeats.@Nullable Pulse pulse;
+
+  long beatDueNanos;
+
+  /** Where it waits to be written. */
+  Outflow.@Nullable Line line;
+
+  /** When it connected, or was last asked to move. */
+  long disturbedNanos;
+
+  /** When it may next be invited to keep a standby. */
+  long invitableNanos;
+
+  /** Until it says Hello. */
+  private boolean standsBy;
+
+  private boolean closed;
+  private String address = "";
+  private ByteString unsent = ByteString.EMPTY;
+  private long snapshotBytes;
+
+  Connection(Gateway gateway, ClientLink link) {
+    this.gateway = gateway;
+    this.link = link;
+    this.dealings = new Dealings(gateway, this);
+    this.input = new Input(gateway, this, link);
+  }
+
+  Input input() {
+    return input;
+  }
+
+  Dealings dealings() {
+    return dealings;
+  }
+
+  String address() {
+    return address;
+  }
+
+  boolean isProgram() {
+    return link.isProgram();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  long unreadBytes() {
+    return link.queuedBytes() + unsent.size();
+  }
+
+  void signIn(String token) {
+    standsBy = false;
+    gateway.standbys().remove(this);
+    gateway.connections().add(this);
+    dealings.signIn(Tokens.key(token));
+  }
+
+  /** A shard has taken its token. The first to do so is its home. */
+  void welcome(String signedInAs) {
+    if (closed || !address.isEmpty()) {
+      return;
+    }
+    address = signedInAs;
+    link.signedIn(address);
+    Settings settings = gateway.settings();
+    Welcome.Builder welcome =
+        Welcome.newBuilder()
+            .setAddress(address)
+            .setSilenceMs(Heartbeats.SILENCE_MILLIS)
+            .setAnswerMs(Heartbeats.ANSWER_MILLIS)
+            .setNode(settings.node())
+            .addAllNodes(settings.nodeUrls());
+    send(ServerMessage.newBuilder().setWelcome(welcome).build());
+    input.welcome(gateway.connections().signIn(address));
+  }
+
+  /** It is shown nothing, so its token is checked only to keep strangers from holding sockets. */
+  void offer(Standby standby) {
+    Passage home = gateway.routes().home();
+    int node = standby.getNode();
+    if (home == null || node < 0 || node >= gateway.settings().nodeUrls().size()) {
+      Standbys.drop(this);
+    } else {
+      standsBy = true;
+      gateway.connections().remove(this);
+      gateway.standbys().add(this, node);
+      Part part = new Part(gateway, this, home);
+      home.send(new ToShard.Check(part.number, Tokens.key(standby.getToken())));
+    }
+  }
+
+  /** The answer to its {@link #offer}. */
+  void standBy(boolean allowed) {
+    if (!allowed && standsBy) {
+      Standbys.drop(this);
+    }
+  }
+
+  void send(ServerMessage message) {
+    send(ClientFrames.of(message));
+  }
+
+  void send(ByteString encoded) {
+    if (!closed) {
+      gateway.outflow().writeSoon(this);
+      unsent = unsent.concat(encoded);
+    }
+  }
+
+  /** For something that is not worth a write of its own. */
+  void sendWithNext(ByteString encoded) {
+    unsent = unsent.concat(encoded);
+  }
+
+  /** Spares a write, if a heartbeat is due by then anyway. */
+  void sendBy(long nanos, ByteString encoded, int viewers) {
+    if (pulse != null && beatDueNanos - nanos <= 0) {
+      sendWithNext(encoded);
+    } else {
+      sendShared(encoded, viewers);
+    }
+  }
+
+  void sendLiveUpdate(ByteString encoded, int viewers) {
+    gateway.heartbeats().quicken(this);
+    sendShared(encoded, viewers);
+  }
+
+  /** For a message that goes to all of a conversation's viewers on this node. */
+  private void sendShared(ByteString encoded, int viewers) {
+    if (viewers <= Outflow.CROWD) {
+      send(encoded);
+    } else if (!closed) {
+      gateway.outflow().writeWithCrowd(this);
+      unsent = unsent.concat(encoded);
+    }
+  }
+
+  /**
+   * Sets aside room for a document, beside others that are on their way. Otherwise a client that
+   * opens large documents and reads none could fill the heap.
+   */
+  boolean reserve(long bytes, long comingBytes) {
+    return unreadBytes() + comingBytes <= MOST_UNREAD_BYTES && link.reserve(bytes);
+  }
+
+  /** A document may be larger than what a client is otherwise allowed to leave unread. */
+  void sendSnapshot(ByteString encoded) {
+    snapshotBytes += encoded.size();
+    send(encoded);
+  }
+
+  /** With nothing to send but the promise of the next frame, this is a heartbeat. */
+  void flush(ByteString promise) {
+    if (closed) {
+      return;
+    }
+    long queued = link.queuedBytes();
+    if (queued > MOST_UNREAD_BYTES + snapshotBytes) {
+      unsent = ByteString.EMPTY;
+      goodbye(Goodbye.Cause.TOO_SLOW, "the client is not reading");
+      return;
+    }
+    snapshotBytes = Math.min(snapshotBytes, queued + unsent.size());
+    link.send(unsent.concat(promise));
+    unsent = ByteString.EMPTY;
+  }
+
+  void goodbye(Goodbye.Cause cause, String reason) {
+    if (!closed) {
+      Goodbye.Builder goodbye = Goodbye.newBuilder().setCause(cause).setReason(reason);
+      link.send(
+          unsent.concat(ClientFrames.of(ServerMessage.newBuilder().setGoodbye(goodbye).build())));
+      link.close();
+      closed();
+    }
+  }
+
+  void closed() {
+    if (!closed) {
+      closed = true;
+      // Later, because a caller may be walking the very lists that this changes.
+      gateway.post(this::release);
+    }
+  }
+
+  private void release() {
+    dealings.end();
+    gateway.routes().forget(this);
+    gateway.standbys().remove(this);
+    gateway.connections().remove(this);
+    gateway.connections().signOut(address);
+  }
+}

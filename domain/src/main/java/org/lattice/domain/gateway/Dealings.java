@@ -1,0 +1,281 @@
+package org.lattice.domain.gateway;
+
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.domain.budget.Starts;
+import org.lattice.domain.passage.ToShard;
+import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Cursor;
+import org.lattice.protocol.proto.ClientProto.Deferred;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/**
+ * What one client has going with the shards: its opens, its unanswered deltas and its watch on the
+ * inbox. Whatever a shard loses, or no shard can take yet, waits here to be {@linkplain #settle
+ * settled}.
+ */
+final class Dealings {
+  private static final int MOST_OPEN = 2000;
+  private static final int MOST_WAITING_WRITERS = 4096;
+  private static final int RESEND_MILLIS = 1;
+  private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
+
+  private final Gateway gateway;
+  private final Routes routes;
+  private final Connection connection;
+  private final Starts starts = new Starts();
+  private final List<Part> parts = new ArrayList<>(1);
+  private final Map<String, Opened> opens = new LinkedHashMap<>(4);
+
+  /** The first delta of each writer that no shard has. It is deferred once one could take it. */
+  private final Map<Unanswered.Writer, Long> dropped = new LinkedHashMap<>(0);
+
+  /** Empty before Hello. */
+  private ByteString tokenKey = ByteString.EMPTY;
+
+  private boolean watchesInbox;
+
+  /** It has lost a session, or had deltas handed back here. */
+  private boolean interrupted;
+
+  private boolean gathering;
+  private boolean retrying;
+
+  Dealings(Gateway gateway, Connection connection) {
+    this.gateway = gateway;
+    this.routes = gateway.routes();
+    this.connection = connection;
+  }
+
+  /** It keeps a session at its home for as long as it lasts, so a revocation there ends it. */
+  void signIn(ByteString key) {
+    tokenKey = key;
+    if (!settle()) {
+      routes.await(connection);
+    }
+  }
+
+  void open(Open open, boolean mayWait) {
+    String conversation = open.getConversation();
+    close(conversation);
+    if (!starts.take(gateway.loop().nanos())) {
+      connection.goodbye(Goodbye.Cause.UNAVAILABLE, Starts.TOO_FAST);
+    } else if (!Names.isConversation(conversation) || open.getVersion() < 0) {
+      refuse(conversation, Closed.Cause.NOT_FOUND);
+    } else if (opens.size() >= MOST_OPEN) {
+      refuse(conversation, Closed.Cause.TOO_MANY);
+    } else {
+      Opened opened = new Opened(connection, open);
+      opens.put(conversation, opened);
+      if (!place(opened, mayWait)) {
+        routes.await(connection);
+      }
+    }
+  }
+
+  void close(String conversation) {
+    Opened opened = opens.remove(conversation);
+    if (opened != null) {
+      opened.withdraw();
+    }
+  }
+
+  void submit(String conversation, Delta delta) {
+    var writer = new Unanswered.Writer(conversation, delta.writer().id());
+    Passage passage = routes.to(conversation);
+    if (passage != null) {
+      Part part = partAt(passage);
+      part.unanswered.add(writer, delta.number());
+      part.send(new ToShard.Submit(part.number, conversation, delta, interrupted));
+    } else if (dropped.size() < MOST_WAITING_WRITERS) {
+      dropped.merge(writer, delta.number(), Math::min);
+      routes.await(connection);
+    } else {
+      connection.goodbye(Goodbye.Cause.UNAVAILABLE, Routes.NOT_SERVING);
+    }
+  }
+
+  void move(String conversation, Cursor cursor) {
+    Opened opened = opens.get(conversation);
+    Part part = opened == null ? null : opened.part();
+    if (part != null) {
+      part.send(new ToShard.Move(part.number, conversation, cursor));
+    }
+  }
+
+  void watchInbox(boolean watch) {
+    boolean changed = watch != watchesInbox;
+    watchesInbox = watch;
+    if (changed && !placeWatch()) {
+      routes.await(connection);
+    }
+  }
+
+  /**
+   * What {@code work} sends is handled by each shard between other clients' messages. Until then,
+   * so many bytes of the account's backlogs count as under way.
+   */
+  void atLeisure(int backlogBytes, Runnable work) {
+    boolean outer = gathering;
+    gathering = true;
+    work.run();
+    gathering = outer;
+    if (!outer) {
+      List.copyOf(parts).forEach(part -> part.sendGathered(backlogBytes));
+    }
+  }
+
+  boolean isGathering() {
+    return gathering;
+  }
+
+  /** Null if that viewer has been closed or replaced. */
+  @Nullable Opened opened(String conversation, long viewer) {
+    Opened opened = opens.get(conversation);
+    return opened != null && opened.isViewer(viewer) ? opened : null;
+  }
+
+  void forget(Opened opened) {
+    opens.remove(opened.conversation());
+  }
+
+  void lost(Part part) {
+    if (!parts.remove(part)) {
+      connection.standBy(false);
+      return;
+    }
+    opens.values().stream().filter(opened -> opened.part() == part).forEach(Opened::displace);
+    interrupted = true;
+    part.unanswered.mergeInto(dropped);
+    if (connection.isProgram() || !settle()) {
+      routes.await(connection);
+    }
+  }
+
+  /** Gives each shard that serves what it lacks. Returns whether that was everything. */
+  boolean settle() {
+    if (connection.isClosed()) {
+      return true;
+    }
+    Passage home = routes.home();
+    if (home != null) {
+      partAt(home);
+    }
+    boolean[] placed = {false};
+    atLeisure(0, () -> placed[0] = placeAll());
+    deferDropped();
+    return placed[0] && home != null && dropped.isEmpty();
+  }
+
+  /** An open has found no room for its document. */
+  void retrySoon() {
+    if (!retrying) {
+      retrying = true;
+      gateway.loop().schedule(SNAPSHOT_PAUSE_NANOS, this::retry);
+    }
+  }
+
+  /** The connection has ended. */
+  void end() {
+    opens.values().forEach(Opened::displace);
+    opens.clear();
+    List<Part> left = List.copyOf(parts);
+    parts.clear();
+    left.forEach(Part::leave);
+  }
+
+  private void retry() {
+    retrying = false;
+    long promisedBytes = 0;
+    for (Opened opened : opens.values()) {
+      int wanted = opened.wantedBytes();
+      if (wanted > 0 && connection.reserve(wanted, promisedBytes)) {
+        promisedBytes += wanted;
+        opened.reserved();
+      } else if (wanted > 0) {
+        retrySoon();
+      }
+    }
+    if (!settle()) {
+      routes.await(connection);
+    }
+  }
+
+  private boolean placeAll() {
+    boolean all = placeWatch();
+    for (Opened opened : List.copyOf(opens.values())) {
+      if (opened.part() == null && opened.wantedBytes() == 0) {
+        all &= place(opened, true);
+      }
+    }
+    return all;
+  }
+
+  private boolean place(Opened opened, boolean mayWait) {
+    Passage passage = routes.to(opened.conversation());
+    if (passage != null) {
+      opened.placeAt(partAt(passage), gateway.nextNumber(), mayWait);
+    }
+    return passage != null;
+  }
+
+  private boolean placeWatch() {
+    if (watchesInbox) {
+      routes.all().forEach(this::partAt);
+    }
+    for (Part part : List.copyOf(parts)) {
+      if (part.watchesInbox != watchesInbox) {
+        part.watchesInbox = watchesInbox;
+        part.send(new ToShard.WatchInbox(part.number, watchesInbox));
+      }
+    }
+    // A program's gateway reaches only its own shard.
+    return !watchesInbox || routes.isWhole() || connection.isProgram();
+  }
+
+  private void deferDropped() {
+    for (var each = dropped.entrySet().iterator(); each.hasNext(); ) {
+      var first = each.next();
+      if (routes.to(first.getKey().conversation()) != null) {
+        interrupted = true;
+        Deferred.Builder deferred =
+            Deferred.newBuilder()
+                .setConversation(first.getKey().conversation())
+                .setWriter(first.getKey().id())
+                .setNumber(first.getValue())
+                .setReason("the server was interrupted")
+                .setRetryMs(RESEND_MILLIS);
+        connection.send(ServerMessage.newBuilder().setDeferred(deferred).build());
+        each.remove();
+      }
+    }
+  }
+
+  private Part partAt(Passage passage) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i).passage == passage) {
+        return parts.get(i);
+      }
+    }
+    Part part = new Part(gateway, connection, passage);
+    parts.add(part);
+    passage.send(
+        new ToShard.Join(part.number, passage.generation(), tokenKey, connection.isProgram()));
+    return part;
+  }
+
+  private void refuse(String conversation, Closed.Cause cause) {
+    Closed.Builder closed = Closed.newBuilder().setConversation(conversation).setCause(cause);
+    connection.send(ServerMessage.newBuilder().setClosed(closed).build());
+  }
+}

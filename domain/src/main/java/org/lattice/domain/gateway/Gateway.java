@@ -1,0 +1,114 @@
+package org.lattice.domain.gateway;
+
+import java.util.function.Consumer;
+import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.passage.ToShard;
+import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Load;
+import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.Goodbye;
+
+/**
+ * The clients of one thread. It reads no store and keeps no document: every answer comes from the
+ * shard that holds the conversation. See journal/the-gateway.md.
+ */
+public final class Gateway {
+  private final Settings settings;
+  private final Loop loop;
+  private final Routes routes;
+  private final Heartbeats heartbeats;
+  private final Outflow outflow;
+  private final Connections connections;
+  private final Standbys standbys;
+  private final Load load;
+  private volatile double busyShare;
+  private long lastNumber;
+
+  /**
+   * Clients sign in at the shard that the settings name.
+   *
+   * @param sharesLoop a shard runs on its loop too
+   */
+  public Gateway(Settings settings, Loop loop, boolean sharesLoop) {
+    this.settings = settings;
+    this.loop = loop;
+    this.routes = new Routes(this, settings, loop);
+    this.heartbeats = new Heartbeats(loop, routes::isAnyStuck);
+    this.outflow = new Outflow(loop, heartbeats, sharesLoop);
+    this.connections = new Connections(loop, heartbeats);
+    this.standbys = new Standbys(loop, settings.nodeUrls(), settings.node(), connections::add);
+    this.load = new Load(loop);
+  }
+
+  /**
+   * Makes its end of a passage to a shard, on any thread. Both directions are used on its loop, and
+   * may be direct calls.
+   */
+  public Consumer<ToGateway> passageTo(int shard, Consumer<ToShard> out) {
+    return new Passage(routes, shard, out)::receive;
+  }
+
+  public ClientInput connect(ClientLink link) {
+    Connection connection = new Connection(this, link);
+    connections.add(connection);
+    if (routes.isHopeless()) {
+      connection.goodbye(Goodbye.Cause.UNAVAILABLE, Routes.NOT_SERVING);
+    } else if (!link.hasRoom()) {
+      standbys.dropOne();
+    }
+    return connection.input();
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /** For any thread. */
+  public int clients() {
+    return connections.count();
+  }
+
+  public int standbyCount() {
+    return standbys.count();
+  }
+
+  /** For any thread. It is as old as the last call. */
+  double busyShare() {
+    post(() -> busyShare = load.share());
+    return busyShare;
+  }
+
+  /** For any thread. */
+  void post(Runnable task) {
+    loop.execute(task);
+  }
+
+  /** For a session or a viewer. */
+  long nextNumber() {
+    return ++lastNumber;
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  Routes routes() {
+    return routes;
+  }
+
+  Heartbeats heartbeats() {
+    return heartbeats;
+  }
+
+  Outflow outflow() {
+    return outflow;
+  }
+
+  Connections connections() {
+    return connections;
+  }
+
+  Standbys standbys() {
+    return standbys;
+  }
+}

@@ -1,0 +1,85 @@
+package org.lattice.domain.passage;
+
+import com.google.protobuf.ByteString;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.protocol.proto.ClientProto;
+import org.lattice.protocol.proto.ClientProto.Cursors;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/** From a shard to one gateway. {@link ToShard} says what sessions and viewers are. */
+public sealed interface ToGateway {
+  /** The shard answers for these keys until it is {@link Stopped}. */
+  record Serving(long generation, KeyRange keys) implements ToGateway {}
+
+  /** Every session has ended, without a word of its own. */
+  record Stopped(Why why) implements ToGateway {
+    /** It says how long a client should be kept waiting. */
+    public enum Why {
+      /** Every node's copy stops for a moment, so another node would be no quicker. */
+      SPLITTING,
+      /** This copy may be behind its shard. */
+      BEHIND,
+      /** Its store is being replaced. */
+      REPAIRING
+    }
+  }
+
+  /** From a shard on another thread, again and again: that thread is not stuck. */
+  record Alive() implements ToGateway {}
+
+  /** The node may soon stop serving. */
+  record SeemsCutOff() implements ToGateway {}
+
+  /** For all of a conversation's live viewers, who number {@code viewers} at all gateways. */
+  record Update(String conversation, ByteString frame, long version, ByteString hash, int viewers)
+      implements ToGateway {}
+
+  /** The same. They may wait so long for another frame to carry them. */
+  record Presence(Cursors cursors, long delayNanos, int viewers) implements ToGateway {}
+
+  /** For one session. */
+  sealed interface ForSession extends ToGateway {
+    long session();
+  }
+
+  record Joined(long session, String address) implements ForSession {}
+
+  record Checked(long session, boolean valid) implements ForSession {}
+
+  record Receipt(long session, int backlogBytes) implements ForSession {}
+
+  /** The connection must end. */
+  record Goodbye(long session, ClientProto.Goodbye.Cause cause, String reason)
+      implements ForSession {}
+
+  /** Held, Saved, Refused or Deferred. */
+  record Answer(long session, ServerMessage message) implements ForSession {}
+
+  record InboxChanged(long session, String conversation) implements ForSession {}
+
+  /** Resumed, Status or Closed. */
+  record Told(long session, String conversation, long viewer, ServerMessage message)
+      implements ForSession {}
+
+  /** A frame that takes a viewer's document to a version. */
+  record Shown(
+      long session,
+      String conversation,
+      long viewer,
+      Kind kind,
+      ByteString frame,
+      long version,
+      ByteString hash)
+      implements ForSession {
+    /** What the frame holds. */
+    public enum Kind {
+      /** A snapshot or a leap. */
+      DOCUMENT,
+      /** Versions that the viewer missed. They are sent only within the {@link ToShard.Room}. */
+      MISSED
+    }
+  }
+
+  /** The viewer stands where the next {@link Update} begins. */
+  record Live(long session, String conversation, long viewer) implements ForSession {}
+}

@@ -1,0 +1,205 @@
+package org.lattice.domain.gateway;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.passage.ToGateway.Shown;
+import org.lattice.domain.passage.ToGateway.Stopped;
+import org.lattice.domain.passage.ToShard;
+import org.lattice.domain.setup.Settings;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.platform.simulated.Scheduler;
+import org.lattice.protocol.proto.ClientProto.ClientFrame;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Hello;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.Resumed;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Snapshot;
+import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.ClientProto.Update;
+
+/** A gateway between one client and a shard that the test plays. */
+final class GatewayTest implements ClientLink {
+  private static final String PAD = "a.test/pad";
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final Gateway gateway =
+      new Gateway(
+          Settings.of("a.test", 0, List.of("http://a.test")), scheduler.newProcess("node"), false);
+  private final List<ToShard> asked = new ArrayList<>();
+  private final Consumer<ToGateway> shard = gateway.passageTo(0, this::hear);
+  private final List<ServerFrame> frames = new ArrayList<>();
+  private final ClientInput client = connect();
+  private long unreadBytes;
+
+  @BeforeEach
+  void signInAndOpen() {
+    write(ClientMessage.newBuilder().setHello(Hello.newBuilder().setProtocol(1).setToken("a.b")));
+    tell(new ToGateway.Joined(last(ToShard.Join.class).session(), "ann@a.test"));
+    write(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+  }
+
+  @Test
+  void aLostViewerIsResumedWhereItStoodAndWithWhatItWasTold() {
+    ToShard.Open first = last(ToShard.Open.class);
+    Status behind = Status.newBuilder().setState(Status.State.CATCHING_UP).build();
+    told(first, ServerMessage.newBuilder().setStatus(behind));
+    showSnapshot(first, 7);
+    update(8);
+
+    split();
+    ToShard.Open second = last(ToShard.Open.class);
+    told(second, ServerMessage.newBuilder().setResumed(Resumed.newBuilder().setVersion(8)));
+
+    assertThat(second.open().getVersion()).isEqualTo(8);
+    assertThat(second.open().getHash()).isEqualTo(hash(8));
+    assertThat(second.status()).isEqualTo(behind);
+    assertThat(received(message -> message.hasResumed() || message.hasGoodbye())).isEmpty();
+  }
+
+  @Test
+  void whatWasMeantForAnEarlierSessionOrOpenIsDropped() {
+    ToShard.Open lost = last(ToShard.Open.class);
+    split();
+    ToShard.Open replaced = last(ToShard.Open.class);
+    write(ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(PAD)));
+
+    showSnapshot(lost, 5);
+    showSnapshot(replaced, 6);
+    update(7);
+    showSnapshot(last(ToShard.Open.class), 7);
+
+    assertThat(received(ServerMessage::hasSnapshot))
+        .extracting(message -> message.getSnapshot().getVersion())
+        .containsExactly(7L);
+    assertThat(received(ServerMessage::hasUpdate)).isEmpty();
+  }
+
+  @Test
+  void aSnapshotWithNoRoomIsAskedForAgainOnlyOnceTheClientHasRead() {
+    ToShard.Open first = last(ToShard.Open.class);
+    unreadBytes = (8 << 20) + 1;
+    showSnapshot(first, 7);
+    scheduler.runFor(ofSeconds(1));
+    assertThat(last(ToShard.Open.class)).isEqualTo(first);
+
+    unreadBytes = 0;
+    scheduler.runFor(ofSeconds(1));
+    showSnapshot(last(ToShard.Open.class), 9);
+
+    assertThat(received(ServerMessage::hasSnapshot))
+        .extracting(message -> message.getSnapshot().getVersion())
+        .containsExactly(9L);
+  }
+
+  @Test
+  void noHeartbeatHidesAShardWhoseThreadIsStuck() {
+    tell(new ToGateway.Alive());
+    scheduler.runFor(ofSeconds(1));
+    frames.clear();
+    scheduler.runFor(ofSeconds(10));
+    assertThat(frames).isEmpty();
+
+    tell(new ToGateway.Alive());
+    scheduler.runFor(ofMillis(100));
+    assertThat(frames).isNotEmpty();
+  }
+
+  @Test
+  void aClientWaitsForASplitButNotForEver() {
+    tell(new Stopped(Stopped.Why.SPLITTING));
+    scheduler.runFor(ofSeconds(4));
+    assertThat(received(ServerMessage::hasGoodbye)).isEmpty();
+
+    scheduler.runFor(ofSeconds(2));
+    assertThat(received(ServerMessage::hasGoodbye)).hasSize(1);
+  }
+
+  @Test
+  void whereNothingServesTheClientIsSentAwayAtOnce() {
+    tell(new Stopped(Stopped.Why.BEHIND));
+
+    assertThat(received(ServerMessage::hasGoodbye)).hasSize(1);
+  }
+
+  private ClientInput connect() {
+    tell(new ToGateway.Serving(1, KeyRange.ALL));
+    return gateway.connect(this);
+  }
+
+  private void split() {
+    tell(new Stopped(Stopped.Why.SPLITTING));
+    tell(new ToGateway.Serving(2, KeyRange.ALL));
+  }
+
+  private void showSnapshot(ToShard.Open to, long version) {
+    ServerMessage snapshot =
+        ServerMessage.newBuilder().setSnapshot(Snapshot.newBuilder().setVersion(version)).build();
+    ByteString frame = ClientFrames.of(snapshot);
+    tell(
+        new Shown(
+            to.session(), PAD, to.viewer(), Shown.Kind.DOCUMENT, frame, version, hash(version)));
+    tell(new ToGateway.Live(to.session(), PAD, to.viewer()));
+  }
+
+  private void update(long version) {
+    ServerMessage update =
+        ServerMessage.newBuilder().setUpdate(Update.newBuilder().setVersion(version)).build();
+    tell(new ToGateway.Update(PAD, ClientFrames.of(update), version, hash(version), 1));
+  }
+
+  private void told(ToShard.Open to, ServerMessage.Builder message) {
+    tell(new ToGateway.Told(to.session(), PAD, to.viewer(), message.build()));
+  }
+
+  private static ByteString hash(long version) {
+    return ByteString.copyFromUtf8("hash " + version);
+  }
+
+  private void tell(ToGateway message) {
+    shard.accept(message);
+    scheduler.runFor(ofMillis(1));
+  }
+
+  private void write(ClientMessage.Builder message) {
+    client.receive(ClientFrame.newBuilder().addMessages(message).build().toByteString());
+    scheduler.runFor(ofMillis(1));
+  }
+
+  private void hear(ToShard message) {
+    asked.addAll(message instanceof ToShard.Later later ? later.messages() : List.of(message));
+  }
+
+  private <T> T last(Class<T> kind) {
+    return asked.stream().filter(kind::isInstance).map(kind::cast).toList().getLast();
+  }
+
+  private List<ServerMessage> received(Predicate<ServerMessage> kind) {
+    return frames.stream().flatMap(frame -> frame.getMessagesList().stream()).filter(kind).toList();
+  }
+
+  @Override
+  public void send(ByteString frame) {
+    frames.add(Stored.parse(ServerFrame.parser(), frame.toByteArray()));
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public long queuedBytes() {
+    return unreadBytes;
+  }
+}
