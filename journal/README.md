@@ -98,7 +98,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Writing to clients' sockets](client-sockets.md) | The limit on unfinished input: [one-budget-of-bytes](one-budget-of-bytes.md). Sockets left the loop: [sockets-on-other-threads](sockets-on-other-threads.md). |
 | [Where delay should gather](where-delay-should-gather.md) | 48 writes a turn: [limits-for-each-turn](limits-for-each-turn.md). |
 | [Limits for each turn starve a full loop](limits-for-each-turn.md) | |
-| [Clients' sockets on other threads](sockets-on-other-threads.md) | |
+| [Clients' sockets on other threads](sockets-on-other-threads.md) | Those threads now hold the whole connection: [the-gateway](the-gateway.md). |
+| [The gateway](the-gateway.md) | |
 | [Calls that hold the loop](calls-that-hold-the-loop.md) | |
 | [Stalls that come in step](stalls-in-step.md) | |
 | [One budget of bytes](one-budget-of-bytes.md) | |
