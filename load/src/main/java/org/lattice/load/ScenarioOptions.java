@@ -3,6 +3,7 @@ package org.lattice.load;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Cuts;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Focus;
@@ -22,6 +23,9 @@ final class ScenarioOptions {
       paramLabel = "X",
       description = "Multiply each typing group's count.")
   double typists = 1;
+
+  @Option(names = "--readers", paramLabel = "X", description = "Multiply each other group's count.")
+  double readers = 1;
 
   @Option(names = "--rate", paramLabel = "X", description = "Multiply each typing group's rate.")
   double rate = 1;
@@ -46,6 +50,18 @@ final class ScenarioOptions {
       paramLabel = "MS",
       description = "How long a stand-in's commit takes. Default: ${DEFAULT-VALUE}.")
   double commitMs = 2;
+
+  @Option(
+      names = "--sync-ms",
+      paramLabel = "MS",
+      description = "Add this to every sync of a real node's logs.")
+  double syncMs;
+
+  @Option(
+      names = "--sibling-ms",
+      paramLabel = "MS",
+      description = "Add this to the round trip between a domain's nodes.")
+  double siblingMs;
 
   @Option(
       names = "--phases",
@@ -107,13 +123,18 @@ final class ScenarioOptions {
     if (!(copiesRead >= 0 && copiesRead <= 1)) {
       throw new BenchException("--read-copies must be from 0 to 1");
     }
+    if (!(readers >= 0 && syncMs >= 0 && siblingMs >= 0)) {
+      throw new BenchException("--readers, --sync-ms and --sibling-ms must be 0 or more");
+    }
     return new Overrides(
         seed,
         typists,
+        readers,
         rate,
         copiesRead,
         likeBrowsers,
         focus.isEmpty() ? Focus.NONE : new Focus(List.copyOf(focus), commitMs),
-        new Cuts(phases, seconds, history));
+        new Cuts(phases, seconds, history),
+        new Conditions(syncMs, siblingMs));
   }
 }

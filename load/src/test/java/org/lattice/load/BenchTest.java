@@ -37,6 +37,18 @@ final class BenchTest {
           "faults": [{"do": "heal", "domain": 1}, {"do": "restart", "domain": 1, "disk": "old"}]}]}
       """;
 
+  private static final String NEIGHBOURS =
+      """
+      {"about": "", "seed": 1, "warmup_s": 1, "settle_s": 90,
+       "domains": {"count": 1, "nodes": 3, "accounts": 20, "skew": 0},
+       "relay": {"delay_ms": [0, 0], "jitter_ms": 0, "loss": 0, "duplicate": 0, "mbit_s": 100},
+       "conversations": [{"name": "pad", "count": 1, "servers": [1, 1]}],
+       "clients": [
+         {"name": "typists", "count": 2, "in": "pad", "rate": 5},
+         {"name": "readers", "count": 2, "in": "pad"}],
+       "phases": [{"name": "calm", "seconds": 3}]}
+      """;
+
   private final Path dir;
   private final StringWriter out = new StringWriter();
 
@@ -107,6 +119,27 @@ final class BenchTest {
         .map(fault -> fault.get("fault").asString() + " " + fault.get("target").asString())
         .containsExactly("kill shard-0");
     assertThat(report.at("/phases/1/caught_up").asBoolean()).isTrue();
+  }
+
+  @Test
+  void slowDisksAndDistantSiblingsAddToEveryCommit() throws IOException {
+    Files.writeString(file("scenario"), NEIGHBOURS);
+
+    bench(
+        file("scenario"),
+        "--sync-ms=40",
+        "--sibling-ms=50",
+        "--readers=2",
+        "--report",
+        file("report"));
+
+    JsonNode phase = report().at("/phases/0");
+    assertThat(phase.at("/saved/p50_ms").asDouble()).isGreaterThan(90);
+    assertThat(phase.at("/delivered_locally/p50_ms").asDouble()).isGreaterThan(90);
+    // The other typist and four readers see each action.
+    assertThat(phase.at("/delivered_locally/samples").asInt())
+        .isEqualTo(5 * phase.get("actions").asInt());
+    assertThat(phase.at("/delivered/samples").asInt()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Cuts;
 import org.lattice.load.scenario.Focus;
 import org.lattice.load.scenario.Overrides;
@@ -47,6 +48,8 @@ public final class Scenarios {
 
   public static Scenario focused(String json, Integer... real) {
     return ScenarioReader.read(
-        json, new Overrides(null, 1, 1, 1, false, new Focus(List.of(real), 1), Cuts.NONE));
+        json,
+        new Overrides(
+            null, 1, 1, 1, 1, false, new Focus(List.of(real), 1), Cuts.NONE, Conditions.PLAIN));
   }
 }

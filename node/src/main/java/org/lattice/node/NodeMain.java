@@ -4,8 +4,11 @@ import static java.lang.Thread.MIN_PRIORITY;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.BiFunction;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
+import org.lattice.platform.Loop;
+import org.lattice.platform.Storage;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.simulation.FailoverDrill;
 
@@ -25,13 +28,20 @@ public final class NodeMain {
 
   /** Returns once the node listens. Its threads keep the process alive until a signal comes. */
   public static void run(NodeConfig config) throws IOException {
+    run(config, (storage, _) -> storage);
+  }
+
+  /** The same, with {@link Node.Hardware#storage} given. */
+  public static void run(NodeConfig config, BiFunction<Storage, Loop, Storage> storage)
+      throws IOException {
     MemoryCheck.requireRoom();
     // A thread that has died has left its work undone, and the siblings can do without this node.
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> NettyLoop.halt(cause));
     Compilers.lowerOptimising();
     DataFolder.loadLibrary();
     startInGaps("rehearsal", () -> new Rehearsal().run());
-    Node node = new Node(config);
+    Node node =
+        new Node(config, new Node.Hardware(Runtime.getRuntime().availableProcessors(), storage));
     node.start();
     startInGaps("drill", FailoverDrill::play);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));

@@ -41,6 +41,7 @@ final class Sampler {
   private final LongArrayList scheduledMicros = new LongArrayList();
   private final IntArrayList rows = new IntArrayList();
   private final IntArrayList domains = new IntArrayList();
+  private final IntArrayList authors = new IntArrayList();
 
   Sampler(Audit.Subject subject, History history, Outages outages, Deliveries deliveries) {
     this.subject = subject;
@@ -94,6 +95,7 @@ final class Sampler {
     scheduledMicros.add(micros);
     rows.add(deliveries.row(micros, typist.client().group()));
     domains.add(typist.client().domain());
+    authors.add(typist.client().index());
   }
 
   Viewer viewer(ClientPlan client, long sinceMicros) {
@@ -115,11 +117,15 @@ final class Sampler {
       deliveries.at(viewer.sinceMicros()).openCurrent().record(micros - viewer.sinceMicros());
     }
     for (int i = upTo(fromVersion), end = upTo(toVersion); i < end; i++) {
-      if (counts(i, viewer)) {
-        deliveries.arrived(
-            rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i), micros);
+      if (!counts(i, viewer)) {
+        continue;
+      }
+      long scheduled = scheduledMicros.getLong(i);
+      if (isLocal(i, viewer)) {
+        deliveries.at(scheduled).local().record(micros - scheduled);
+      } else {
+        deliveries.arrived(rows.getInt(i), viewer.client().group(), scheduled, micros);
         if (neverLeft(i, viewer)) {
-          long scheduled = scheduledMicros.getLong(i);
           deliveries.at(scheduled).neverLeft().record(micros - scheduled);
         }
       }
@@ -132,10 +138,16 @@ final class Sampler {
       deliveries.at(viewer.sinceMicros()).openCurrent().recordMissing();
     }
     for (int i = upTo(version); i < rows.size(); i++) {
-      if (counts(i, viewer)) {
-        deliveries.missing(rows.getInt(i), viewer.client().group(), scheduledMicros.getLong(i));
+      if (!counts(i, viewer)) {
+        continue;
+      }
+      long scheduled = scheduledMicros.getLong(i);
+      if (isLocal(i, viewer)) {
+        deliveries.at(scheduled).local().recordMissing();
+      } else {
+        deliveries.missing(rows.getInt(i), viewer.client().group(), scheduled);
         if (neverLeft(i, viewer)) {
-          deliveries.at(scheduledMicros.getLong(i)).neverLeft().recordMissing();
+          deliveries.at(scheduled).neverLeft().recordMissing();
         }
       }
     }
@@ -152,9 +164,13 @@ final class Sampler {
     return actionsUpTo.getInt(Math.min(version, actionsUpTo.size() - 1));
   }
 
+  private boolean isLocal(int action, Viewer viewer) {
+    return domains.getInt(action) == viewer.client().domain();
+  }
+
   private boolean counts(int action, Viewer viewer) {
     return plan.isMeasured(viewer.client())
-        && domains.getInt(action) != viewer.client().domain()
+        && authors.getInt(action) != viewer.client().index()
         && scheduledMicros.getLong(action) >= viewer.sinceMicros();
   }
 }

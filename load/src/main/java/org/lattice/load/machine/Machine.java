@@ -78,6 +78,9 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
       // Then they are killed at once.
     }
     processes.all().parallelStream().forEach(Child::kill);
+    for (SiblingDelay delay : processes.delays) {
+      delay.close();
+    }
     for (Child child : processes.all()) {
       if (Files.exists(child.process().log())) {
         Files.move(child.process().log(), out.resolve(child.name() + ".log"));

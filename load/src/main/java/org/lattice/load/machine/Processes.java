@@ -1,8 +1,11 @@
 package org.lattice.load.machine;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,10 +13,13 @@ import java.util.stream.Stream;
 import org.lattice.load.fleet.Inventory;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Naming;
+import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.standin.StandInMain;
 import org.lattice.load.support.Folders;
 import org.lattice.load.worker.WorkerMain;
+import org.lattice.network.Addresses;
+import org.lattice.network.Ports;
 import org.lattice.network.config.ConfigException;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
@@ -30,6 +36,7 @@ final class Processes {
   final List<StandIns> standIns = new ArrayList<>();
   final List<Shard> shards = new ArrayList<>();
   final List<Child> workers = new ArrayList<>();
+  final List<SiblingDelay> delays = new ArrayList<>();
 
   private final Machine machine;
   private final RunFolder run;
@@ -73,7 +80,7 @@ final class Processes {
         .toList();
   }
 
-  private void addNode(int domain, int index) throws IOException {
+  private void addNode(int domain, int index) throws IOException, ConfigException {
     Path config = copied(deployment.nodeConfig(Naming.domain(domain), index));
     int cores = machine.options().nodeCores;
     var flags =
@@ -83,7 +90,25 @@ final class Processes {
                 : JvmOptions.sharing(
                     Collections.frequency(run.inventory().nodes(), machine.host())));
     flags.addAll(flags(Node.name(domain, index), machine.options().nodeFlags));
-    nodes.add(new Node(domain, LocalNode.of(config, flags)));
+    Conditions conditions = run.manifest().overrides().conditions();
+    if (conditions.siblingMs() > 0) {
+      addDelay(config, conditions.siblingDelay());
+    }
+    ManagedProcess process =
+        conditions.syncMs() > 0
+            ? SlowDiskMain.process(config, flags, conditions.syncDelay())
+            : ManagedProcess.node(config, flags);
+    nodes.add(new Node(domain, LocalNode.of(process)));
+  }
+
+  /** The node listens for its siblings somewhere else, and the delay takes its place. */
+  private void addDelay(Path config, Duration roundTrip) throws IOException, ConfigException {
+    InetSocketAddress moved = Ports.free(1).getFirst();
+    delays.add(new SiblingDelay(NodeConfig.read(config).listening().siblings(), moved, roundTrip));
+    Files.writeString(
+        config,
+        "%n[listen]%nsiblings = \"%s\"%n".formatted(Addresses.format(moved)),
+        StandardOpenOption.APPEND);
   }
 
   private void addStandIns(int index) throws IOException, ConfigException {

@@ -52,6 +52,7 @@ final class Supervisor implements Part {
       case COPY_DISKS -> faults.copyDisks();
       case IMPAIR -> {
         Parallel.forEach(processes.shards, shard -> shard.impair(scenario));
+        processes.delays.forEach(SiblingDelay::impair);
         Parallel.forEach(profiled(), child -> child.startProfile(machine.out()));
       }
       case HEAL -> {
@@ -111,6 +112,9 @@ final class Supervisor implements Part {
   }
 
   private void start() throws IOException, InterruptedException {
+    for (SiblingDelay delay : processes.delays) {
+      delay.start();
+    }
     for (Shard shard : processes.shards) {
       shard.child().start();
     }

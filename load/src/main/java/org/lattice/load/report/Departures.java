@@ -2,6 +2,7 @@ package org.lattice.load.report;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Cuts;
 import org.lattice.load.scenario.Overrides;
 import org.lattice.load.scenario.Scenario;
@@ -22,6 +23,16 @@ final class Departures {
       departures.add(
           "typists times %s, at %s times their rate"
               .formatted(overrides.typists(), overrides.rate()));
+    }
+    if (overrides.readers() != 1) {
+      departures.add("readers times " + overrides.readers());
+    }
+    Conditions conditions = overrides.conditions();
+    if (conditions.syncMs() > 0) {
+      departures.add("each sync of a log took " + conditions.syncMs() + " ms more");
+    }
+    if (conditions.siblingMs() > 0) {
+      departures.add("a round trip between siblings took " + conditions.siblingMs() + " ms more");
     }
     if (overrides.likeBrowsers()) {
       departures.add("clients shared cursors and watched their inboxes");

@@ -161,14 +161,12 @@ public final class Merge {
       if (Objects.equals(phase.caughtUp(), false)) {
         problems.add("phase " + phase.name() + " did not catch up in time");
       }
-      if (phase.saved().missing() + phase.open().missing() + phase.delivered().missing() > 0) {
+      long undelivered = phase.delivered().missing() + phase.deliveredLocally().missing();
+      if (phase.saved().missing() + phase.open().missing() + undelivered > 0) {
         problems.add(
             "phase %s is missing %d saves, %d opens and %d deliveries"
                 .formatted(
-                    phase.name(),
-                    phase.saved().missing(),
-                    phase.open().missing(),
-                    phase.delivered().missing()));
+                    phase.name(), phase.saved().missing(), phase.open().missing(), undelivered));
       }
     }
     machines.forEach(machine -> problems.addAll(machine.crashes()));
@@ -235,6 +233,7 @@ public final class Merge {
         Times.of(activity.saved()),
         Times.of(activity.open()),
         Times.of(audited.openCurrent()),
+        Times.of(audited.local()),
         Times.of(delivered),
         Times.of(audited.neverLeft()),
         groups,

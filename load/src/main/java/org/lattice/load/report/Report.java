@@ -55,6 +55,7 @@ public record Report(
       Times saved,
       Times open,
       Times openCurrent,
+      Times deliveredLocally,
       Times delivered,
       Times neverLeft,
       List<Groups> groups,

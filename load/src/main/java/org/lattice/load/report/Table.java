@@ -47,6 +47,7 @@ public final class Table {
     times("saved", phase.saved());
     times("open", phase.open());
     times("  until current", phase.openCurrent());
+    times("delivered locally", phase.deliveredLocally());
     times("delivered", phase.delivered());
     times("  among those who never left", phase.neverLeft());
     if (phase.groups().size() > 1) {

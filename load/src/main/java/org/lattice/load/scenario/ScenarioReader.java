@@ -131,7 +131,7 @@ public final class ScenarioReader {
     fields.require(start <= stop, "stop", "must not come before start");
     return new Group(
         name(fields, groupNames),
-        typing.types() ? (int) Math.round(count * overrides.typists()) : count,
+        (int) Math.round(count * (typing.types() ? overrides.typists() : overrides.readers())),
         fields.indexIn("in", setNames),
         domainRange(fields),
         fields.integer("open", 1, 1),

@@ -11,6 +11,8 @@ import org.lattice.load.Scenarios;
 import org.lattice.load.measure.Latencies;
 
 final class AuditedWaitsTest {
+  private static final String NEIGHBOURS = Scenarios.SMALL.replace("[2, 2]", "[1, 1]");
+
   private final Path scratch;
 
   AuditedWaitsTest(@TempDir Path scratch) {
@@ -27,6 +29,38 @@ final class AuditedWaitsTest {
 
     assertThat(current.samples()).isOne();
     assertThat(current.percentileMs(100)).isCloseTo(30, within(0.1));
+  }
+
+  @Test
+  void aViewerOnTheTypistsDomainIsTimedApartAndTheTypistIsNoViewer() throws Exception {
+    var run = new FakeRun(NEIGHBOURS);
+
+    Deliveries deliveries = run.audit(scratch).deliveries();
+
+    assertThat(deliveries.byGroups()).isEmpty();
+    Latencies local = local(deliveries);
+    assertThat(local.samples()).isEqualTo(run.sent.size());
+    assertThat(local.missing()).isZero();
+    assertThat(local.percentileMs(50)).isCloseTo(90, within(0.1));
+  }
+
+  @Test
+  void whatAViewerOnTheTypistsDomainNeverGotIsMissing() throws Exception {
+    var run = new FakeRun(NEIGHBOURS);
+    run.shown.removeLast();
+
+    assertThat(local(run.audit(scratch).deliveries()).missing()).isOne();
+  }
+
+  @Test
+  void aViewerOnAnotherDomainIsNotLocal() throws Exception {
+    assertThat(local(new FakeRun().audit(scratch).deliveries()).samples()).isZero();
+  }
+
+  private static Latencies local(Deliveries deliveries) {
+    var all = new Latencies();
+    deliveries.byPhase().forEach(phase -> all.add(phase.local()));
+    return all;
   }
 
   @Test

@@ -56,12 +56,13 @@ final class ScenarioReaderTest {
   }
 
   @Test
-  void overridesChangeOnlyTypingGroups() {
+  void typistsAndReadersAreMultipliedApart() {
     Scenario scenario =
-        ScenarioReader.read(SMALL, new Overrides(9L, 3, 5, 1, false, Focus.NONE, Cuts.NONE));
+        ScenarioReader.read(
+            SMALL, new Overrides(9L, 3, 2, 5, 1, false, Focus.NONE, Cuts.NONE, Conditions.PLAIN));
 
     assertThat(scenario.seed()).isEqualTo(9);
-    assertThat(scenario.groups()).map(Scenario.Group::count).containsExactly(3, 1);
+    assertThat(scenario.groups()).map(Scenario.Group::count).containsExactly(3, 2);
     assertThat(scenario.groups()).map(group -> group.typing().rate()).containsExactly(10.0, 0.0);
   }
 

@@ -19,12 +19,13 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
 
   /** Not yet started. */
   public static LocalNode of(Path configFile, List<String> jvmOptions) throws IOException {
+    return of(ManagedProcess.node(configFile, jvmOptions));
+  }
+
+  public static LocalNode of(ManagedProcess process) throws IOException {
     try {
-      NodeConfig config = NodeConfig.read(configFile);
-      return new LocalNode(
-          config,
-          ManagedProcess.node(configFile, jvmOptions),
-          AdminClient.of(config, config.index()));
+      NodeConfig config = NodeConfig.read(process.config());
+      return new LocalNode(config, process, AdminClient.of(config, config.index()));
     } catch (ConfigException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -40,6 +40,11 @@ public final class ManagedProcess implements AutoCloseable {
         "org.lattice.node.NodeMain", config, JvmOptions.forServer("node", jvmOptions));
   }
 
+  /** A node that another class starts. */
+  public static ManagedProcess node(Class<?> main, Path config, List<String> jvmOptions) {
+    return new ManagedProcess(main.getName(), config, JvmOptions.forServer("node", jvmOptions));
+  }
+
   public static ManagedProcess relay(Path config, List<String> jvmOptions) {
     return new ManagedProcess(
         "org.lattice.relay.RelayMain", config, JvmOptions.forServer("relay", jvmOptions));

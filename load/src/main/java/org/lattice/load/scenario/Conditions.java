@@ -1,0 +1,21 @@
+package org.lattice.load.scenario;
+
+import java.time.Duration;
+
+/**
+ * How the real domains differ from unsplit ones on this machine's disks and network.
+ *
+ * @param syncMs what is added to each sync of a log
+ * @param siblingMs what is added to the round trip between a domain's nodes
+ */
+public record Conditions(double syncMs, double siblingMs) {
+  public static final Conditions PLAIN = new Conditions(0, 0);
+
+  public Duration syncDelay() {
+    return Duration.ofNanos(Math.round(syncMs * 1e6));
+  }
+
+  public Duration siblingDelay() {
+    return Duration.ofNanos(Math.round(siblingMs * 1e6));
+  }
+}
