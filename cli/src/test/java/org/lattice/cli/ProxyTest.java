@@ -3,6 +3,7 @@ package org.lattice.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.lattice.cli.OperationsFixture.HTTP;
@@ -18,7 +19,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -45,10 +48,7 @@ class ProxyTest {
     federation = LocalFederation.start(LocalFederation.Options.of(dir, List.of("alpha.test")));
     node = federation.nodes().getFirst();
     OperationsFixture.user(federation.domain("alpha.test"), "alice").close();
-    var create =
-        asAlice(node.url().getPort(), "/v1/conversations?wait=60")
-            .POST(HttpRequest.BodyPublishers.ofString("{\"name\":\"pad\",\"text\":\"hello\"}"));
-    assertThat(HTTP.send(create.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(201);
+    post("/v1/conversations", "{\"name\":\"pad\",\"text\":\"hello\"}");
   }
 
   @AfterEach
@@ -82,11 +82,65 @@ class ProxyTest {
     }
   }
 
+  /** Over TLS, nginx takes the node's death for a clean end too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/admin/backup", "/admin/export?conversation=" + PAD})
+  void aReaderThatKnowsNoFormatCanTellThatADownloadEndedEarly(String path) throws Exception {
+    assertThatIOException().isThrownBy(() -> fetch(path, all -> all / 2));
+    assertThat(fetch(path, all -> all)).isNotEmpty();
+  }
+
+  @Test
+  void aLongHistoryHasItsLengthThoughItGrowsMeanwhile(@TempDir Path saved) throws Exception {
+    String path = "/v1/conversations/alpha.test/long";
+    post("/v1/conversations", "{\"name\":\"long\",\"text\":\"hello\"}");
+    Random random = new Random(1); // Three pages of it.
+    for (int i = 0; i < 45; i++) {
+      byte[] noise = new byte[150_000];
+      random.nextBytes(noise);
+      String text = Base64.getEncoder().encodeToString(noise);
+      post(path + "/messages", "{\"text\":\"" + text + "\"}");
+    }
+    try (Proxy nginx = Proxy.nginx(dir, "", passTo(node.url().getPort()))) {
+      var download =
+          HTTP.sendAsync(
+              asAlice(nginx.port(), path + "/export?format=history").build(),
+              BodyHandlers.ofFile(saved.resolve("history")));
+      while (!download.isDone()) {
+        post(path + "/messages", "{\"text\":\"more\"}");
+      }
+      Path file = download.get().body();
+      assertThat(download.get().headers().firstValueAsLong("Content-Length"))
+          .hasValue(Files.size(file));
+      assertThat(Files.size(file)).isGreaterThan(45 * 150_000);
+      Run.lattice("verify", file, "--keys", node.config().paths().keys()).succeeds();
+    }
+  }
+
+  private static void post(String path, String body) throws Exception {
+    var request =
+        asAlice(node.url().getPort(), path + "?wait=60")
+            .POST(HttpRequest.BodyPublishers.ofString(body));
+    assertThat(HTTP.send(request.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(201);
+  }
+
+  private static byte[] fetch(String path, IntUnaryOperator kept) throws Exception {
+    try (var cutter = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Proxy nginx = Proxy.nginx(dir, "", passTo(cutter.getLocalPort()))) {
+      Thread.startVirtualThread(() -> forward(cutter, kept, true));
+      String secret = Files.readString(node.config().paths().adminSecret()).strip();
+      var request = asAlice(nginx.port(), path).setHeader("Authorization", "Bearer " + secret);
+      var answer = HTTP.send(request.build(), BodyHandlers.ofByteArray());
+      assertThat(answer.statusCode()).isEqualTo(200);
+      return answer.body();
+    }
+  }
+
   /** Between nginx and the node, ends the download as an earlier release's death does. */
   private static Run download(String command, Path file, IntUnaryOperator kept) throws Exception {
     try (var cutter = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
         Proxy nginx = Proxy.nginx(dir, "", passTo(cutter.getLocalPort()))) {
-      Thread.startVirtualThread(() -> forward(cutter, kept));
+      Thread.startVirtualThread(() -> forward(cutter, kept, false));
       Path config = through(nginx);
       return command.equals("backup")
           ? Run.on(config, command, file)
@@ -94,7 +148,7 @@ class ProxyTest {
     }
   }
 
-  private static void forward(ServerSocket cutter, IntUnaryOperator kept) {
+  private static void forward(ServerSocket cutter, IntUnaryOperator kept, boolean withLength) {
     while (!cutter.isClosed()) {
       try (Socket from = cutter.accept();
           Socket to = new Socket(InetAddress.getLoopbackAddress(), node.url().getPort())) {
@@ -104,10 +158,13 @@ class ProxyTest {
         }
         to.getOutputStream().write(request.getBytes(ISO_8859_1));
         byte[] answer = to.getInputStream().readAllBytes();
-        int head = new String(answer, ISO_8859_1).indexOf("\r\n\r\n") + 4;
-        int body = answer.length - head;
-        int length = head + (request.contains("/admin/") ? kept.applyAsInt(body) : body);
-        from.getOutputStream().write(answer, 0, length);
+        String text = new String(answer, ISO_8859_1);
+        String head = text.substring(0, text.indexOf("\r\n\r\n") + 4);
+        int body = answer.length - head.length();
+        int length = request.contains("/admin/") ? kept.applyAsInt(body) : body;
+        String passed = withLength ? head : head.replaceFirst("(?i)content-length: .*\r\n", "");
+        from.getOutputStream().write(passed.getBytes(ISO_8859_1));
+        from.getOutputStream().write(answer, head.length(), length);
       } catch (IOException closed) {
         return;
       }

@@ -36,17 +36,18 @@ public final class Backup implements AutoCloseable {
     this.dump = dump;
   }
 
-  /** Blocks, so call it off the loop, and only once. */
+  /** Blocks, so call it off the loop. Each call writes the same bytes. */
   public Summary writeTo(OutputStream out) throws IOException {
+    Dump pass = dump.again();
     try {
       long bytes = 0;
-      for (ByteString piece = dump.read(PIECE_BYTES);
+      for (ByteString piece = pass.read(PIECE_BYTES);
           !piece.isEmpty();
-          piece = dump.read(PIECE_BYTES)) {
+          piece = pass.read(PIECE_BYTES)) {
         piece.writeTo(out);
         bytes += piece.size();
       }
-      return new Summary(dump.head().getAppliedIndex(), dump.rowsRead(), bytes);
+      return new Summary(pass.head().getAppliedIndex(), pass.rowsRead(), bytes);
     } catch (StorageException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -1,9 +1,12 @@
 package org.lattice.node.admin;
 
+import com.google.common.io.CountingOutputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.node.BackupFile;
 import org.lattice.node.http.BlockingBody;
 import org.lattice.node.http.HttpException;
@@ -64,13 +67,15 @@ final class BackupCall implements Router.Handler {
       return;
     }
     OutputStream body = whileValid(bearer, new BlockingBody(node.loop(), stream));
+    LongConsumer length =
+        stream.holdForLength() ? bytes -> node.loop().execute(() -> stream.setLength(bytes)) : null;
     running = true;
     Thread.ofPlatform()
         .name("backup")
         .daemon()
         .start(
             () -> {
-              boolean whole = write(backup, body);
+              boolean whole = write(backup, length, body);
               node.loop().execute(() -> running = false);
               node.loop().execute(whole ? stream::end : stream::abort);
             });
@@ -88,8 +93,14 @@ final class BackupCall implements Router.Handler {
     };
   }
 
-  private boolean write(Backup backup, OutputStream body) {
+  /** If its {@code length} is wanted, the backup is read twice. */
+  private boolean write(Backup backup, @Nullable LongConsumer length, OutputStream body) {
     try (backup) {
+      if (length != null) {
+        var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        var _ = BackupFile.write(node.config().domain(), backup, counter);
+        length.accept(counter.getCount());
+      }
       Backup.Summary summary = BackupFile.write(node.config().domain(), backup, body);
       LOG.info("Sent a backup of {} rows, {} bytes", summary.rows(), summary.bytes());
       return true;

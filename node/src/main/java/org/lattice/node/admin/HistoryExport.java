@@ -1,6 +1,11 @@
 package org.lattice.node.admin;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
@@ -12,6 +17,9 @@ public final class HistoryExport {
   private final Pages pages;
   private final String conversation;
   private final ResponseStream out;
+  private final Queue<Extent> measured = new ArrayDeque<>();
+
+  private record Extent(long end, int bytes) {}
 
   /** Where the history comes from. A page that fails breaks off the response. */
   public interface Pages {
@@ -39,31 +47,67 @@ public final class HistoryExport {
               }
               return Response.stream(
                   "application/x-protobuf",
-                  out -> new HistoryExport(pages, conversation, out).write(first));
+                  out -> new HistoryExport(pages, conversation, out).start(first));
             });
   }
 
-  private void write(Inspector.Export export) {
-    out.write(
-        ExportPages.encode(
-            conversation,
-            export.signers(),
-            export.vouchings(),
-            export.segments(),
-            export.end(),
-            !export.more()));
-    if (export.more()) {
-      out.whenWritable(() -> continueAfter(export.end()));
+  private void start(Inspector.Export first) {
+    if (out.holdForLength()) {
+      measure(first);
+    } else {
+      write(first);
+    }
+  }
+
+  private void write(Inspector.Export page) {
+    out.write(encode(page));
+    if (page.more()) {
+      out.whenWritable(() -> read(page.end(), this::write));
     } else {
       out.end();
     }
   }
 
-  private void continueAfter(long version) {
+  /** Reads the history once for its length. Only the end can change, so the last page is kept. */
+  private void measure(Inspector.Export page) {
+    byte[] bytes = encode(page);
+    if (page.more()) {
+      measured.add(new Extent(page.end(), bytes.length));
+      out.whenWritable(() -> read(page.end(), this::measure));
+    } else {
+      out.setLength(bytes.length + measured.stream().mapToLong(Extent::bytes).sum());
+      writeMeasured(0, bytes);
+    }
+  }
+
+  private void writeMeasured(long after, byte[] last) {
+    Extent expected = measured.poll();
+    out.setBacklog(expected == null ? 0 : last.length);
+    if (expected == null) {
+      out.write(last);
+      out.end();
+      return;
+    }
+    read(
+        after,
+        page -> {
+          byte[] bytes = encode(page);
+          checkState(expected.equals(new Extent(page.end(), bytes.length)), "it has changed");
+          out.write(bytes);
+          out.whenWritable(() -> writeMeasured(page.end(), last));
+        });
+  }
+
+  private byte[] encode(Inspector.Export page) {
+    return ExportPages.encode(
+        conversation, page.signers(), page.vouchings(), page.segments(), page.end(), !page.more());
+  }
+
+  private void read(long after, Consumer<Inspector.Export> then) {
     var _ =
         pages
-            .after(version)
-            .thenAccept(this::write)
+            .after(after)
+            .thenAccept(then)
             .exceptionally(
                 _ -> {
                   out.abort();

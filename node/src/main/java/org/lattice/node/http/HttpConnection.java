@@ -347,7 +347,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
       case Response.Streamed streamed -> {
         lastRequest = true;
         if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-          // Closing is all that ends such a body, so the kernel must reset it if this process dies.
+          // Closing may be all that ends the body, so the kernel must reset it if this process
+          // dies.
           channel.config().setOption(ChannelOption.SO_LINGER, 0);
         } else {
           response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
@@ -373,8 +374,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private ResponseStream startBody(HttpRequest request, Response response, NettyLoop writer) {
     var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status));
     setHeaders(request, response, message);
-    var _ = channel.writeAndFlush(message, channel.voidPromise());
     stream = new ResponseStream(writer, channel, memory, this::awaitRequest);
+    if (HttpUtil.isContentLengthSet(message) || HttpUtil.isTransferEncodingChunked(message)) {
+      var _ = channel.writeAndFlush(message, channel.voidPromise());
+    } else {
+      stream.sendBeforeBody(message);
+    }
     memory.onShed(writer, stream::shed);
     return stream;
   }

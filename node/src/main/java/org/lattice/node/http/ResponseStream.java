@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.lattice.node.http.ConnectionMemory.PIECE_BYTES;
 
@@ -7,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
@@ -29,6 +32,11 @@ public final class ResponseStream {
   private final Runnable sent;
   private final ArrayDeque<byte[]> queue = new ArrayDeque<>(2);
 
+  /** Of a body without chunks, whose writer may yet give it a length. */
+  private @Nullable HttpResponse unsentHead;
+
+  private boolean measuring;
+
   /** How much of the first array has been sent. It takes its memory until all has. */
   private int offset;
 
@@ -46,6 +54,33 @@ public final class ResponseStream {
     this.channel = channel;
     this.memory = memory;
     this.sent = sent;
+  }
+
+  void sendBeforeBody(HttpResponse head) {
+    unsentHead = head;
+  }
+
+  /**
+   * For the writer of a download, before it writes. Returns true if only a length can let the
+   * reader tell a broken body from a whole one: over TLS, nginx takes even a reset for the end of
+   * an HTTP/1.0 answer. The head then waits for {@link #setLength}.
+   */
+  public boolean holdForLength() {
+    measuring = unsentHead != null;
+    return measuring;
+  }
+
+  public void setLength(long bytes) {
+    HttpUtil.setContentLength(requireNonNull(unsentHead), bytes);
+    measuring = false;
+    sendHead();
+  }
+
+  private void sendHead() {
+    if (unsentHead != null && !measuring && !ended) {
+      var _ = channel.writeAndFlush(unsentHead, channel.voidPromise());
+      unsentHead = null;
+    }
   }
 
   /** A writer that does not wait for {@link #whenWritable} is shed once it is over its share. */
@@ -89,7 +124,7 @@ public final class ResponseStream {
     sendUnlessDue();
   }
 
-  /** Breaks off with a reset, which not even an HTTP/1.0 reader can take for the end. */
+  /** Breaks off with a reset, so that a body without chunks or a length does not seem whole. */
   public void abort() {
     queue.clear();
     ended = true;
@@ -106,7 +141,9 @@ public final class ResponseStream {
 
   /** A writer that throws costs only its own response. */
   void runWriter(Runnable writer) {
-    if (!loop.attempt(writer)) {
+    if (loop.attempt(writer)) {
+      sendHead();
+    } else {
       abort();
     }
   }
@@ -154,6 +191,7 @@ public final class ResponseStream {
     if (ended) {
       return;
     }
+    sendHead();
     if (!queue.isEmpty() && channel.isWritable()) {
       sendPiece();
     }

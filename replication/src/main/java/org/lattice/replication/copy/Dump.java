@@ -30,6 +30,11 @@ public final class Dump implements AutoCloseable {
     add(DumpBlock.HEAD_FIELD_NUMBER, head.toByteString());
   }
 
+  /** The same bytes from their start. Closing either closes both. */
+  public Dump again() {
+    return new Dump(view, head);
+  }
+
   public DumpBlock.Head head() {
     return head;
   }
