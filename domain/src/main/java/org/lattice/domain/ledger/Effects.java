@@ -1,0 +1,128 @@
+package org.lattice.domain.ledger;
+
+import com.google.common.collect.ImmutableSortedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.lattice.document.Delta;
+import org.lattice.document.Limits;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.PrivateReplies;
+import org.lattice.platform.Store;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.FederationProto;
+
+/** What any command of one log entry may do to its conversation. */
+final class Effects {
+  final Ledger ledger;
+  final ConversationCopy copy;
+  final long index;
+
+  /** Of the log entry, which is decided by the rules of the release that wrote it. */
+  final int format;
+
+  Effects(Ledger ledger, ConversationCopy copy, long index, int format) {
+    this.ledger = ledger;
+    this.copy = copy;
+    this.index = index;
+    this.format = format;
+  }
+
+  boolean alreadyRefused(Delta delta, long timeMillis) {
+    FederationProto.Refusal refusal = ledger.refusals().covering(copy, delta);
+    if (refusal == null) {
+      return false;
+    }
+    if (copy.isLocal(refusal.getAuthor())) {
+      keep(delta, refusal, timeMillis);
+    }
+    announce(listener -> listener.refused(copy, refusal));
+    return true;
+  }
+
+  void keep(Delta delta, FederationProto.Refusal refusal, long timeMillis) {
+    if (format < 3) {
+      ledger.refusals().keepText(copy, delta, refusal.getReason(), timeMillis);
+    } else {
+      ledger.refusals().keepFirst(copy, delta, refusal.getReason(), timeMillis);
+    }
+  }
+
+  void noteRecency(long recency) {
+    copy.recency = Math.max(copy.recency, recency);
+  }
+
+  void extend(Segment segment) {
+    touch();
+    if (format >= 3 || copy.hosted()) {
+      // Earlier releases gave out a followed version's bare number, even after a restore.
+      ledger.cache().restores().extending(copy);
+    }
+    ledger.cache().append(copy, segment);
+    copy.changedIndex = index;
+    if (!segment.outline().messagesOnly()) {
+      updateLocals(segment);
+    }
+    announce(listener -> listener.appended(copy, segment));
+  }
+
+  private void updateLocals(Segment segment) {
+    Set<String> locals = null;
+    Store.Batch rows = new Store.Batch();
+    boolean reviews = false;
+    for (Version version : segment.versions()) {
+      for (Op op : version.entry().ops()) {
+        if (op instanceof Op.SetParticipant set && copy.isLocal(set.address())) {
+          locals = locals != null ? locals : new TreeSet<>(copy.locals);
+          // Only history that will fail its check can pass the limit.
+          if (locals.size() < Limits.PARTICIPANTS) {
+            locals.add(set.address());
+            ledger.invitations().invite(rows, set.address(), copy.id(), index);
+          }
+        } else if (op instanceof Op.RemoveParticipant remove && copy.isLocal(remove.address())) {
+          locals = locals != null ? locals : new TreeSet<>(copy.locals);
+          locals.remove(remove.address());
+        } else if (op instanceof Op.SetParticipant set && isUndeliverable(set.address())) {
+          Invitations.review(rows, set.address(), copy.id(), index);
+          reviews = true;
+        } else if (op instanceof Op.SetStanding set && copy.isLocal(set.address())) {
+          // It may have been out of date by the time that the host took it.
+          Invitations.review(rows, set.address(), copy.id(), index);
+          reviews = true;
+        } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
+          noteReply(set.value());
+        }
+      }
+    }
+    if (locals != null || reviews) {
+      ledger.store().write(rows);
+    }
+    if (locals != null) {
+      copy.locals = ImmutableSortedSet.copyOf(locals);
+      ledger.cache().weigh(copy);
+      ledger.meet(copy.host());
+    }
+  }
+
+  private boolean isUndeliverable(String address) {
+    return copy.hosted() && !ledger.trusts(Names.domainOf(address));
+  }
+
+  private void noteReply(String parent) {
+    String conversation = PrivateReplies.conversationIn(parent);
+    if (conversation != null) {
+      byte[] key = Keys.REPLY.of(conversation, copy.id());
+      ledger.store().write(new Store.Batch().put(key, Keys.NOTHING));
+    }
+  }
+
+  void touch() {
+    ledger.cache().touch(copy, index);
+  }
+
+  void announce(Consumer<Ledger.Listener> event) {
+    ledger.announce(event);
+  }
+}

@@ -1,0 +1,194 @@
+package org.lattice.domain.ledger;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
+import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+
+/**
+ * One log entry's deltas for one hosted conversation: each gets the next version, or is refused.
+ */
+final class Ordering {
+  private final Effects effects;
+  private final Ledger ledger;
+  private final ConversationCopy copy;
+
+  /** Newly ordered versions that are not yet a segment of the copy. */
+  private List<Version> ordered = new ArrayList<>(0);
+
+  private long orderedBytes;
+
+  Ordering(Effects effects) {
+    this.effects = effects;
+    this.ledger = effects.ledger;
+    this.copy = effects.copy;
+  }
+
+  void order(Order order) {
+    Delta delta = Stored.delta(order.getDelta());
+    if (effects.alreadyRefused(delta, order.getTimeMs())) {
+      return;
+    }
+    Conversation document = ledger.documents().of(copy);
+    if (delta.number() != document.lastNumber(delta.writer()) + 1) {
+      return; // A repeat, or early: its sender tries again until the history shows it.
+    }
+    Set<String> domainsBefore = document.domains();
+    document.rebaseAsSecondRelease(effects.format == 2);
+    Entry entry;
+    try {
+      checkBase(document, delta);
+      if (effects.format == 1) {
+        entry = document.orderAsFirstRelease(delta, order.getTimeMs());
+      } else {
+        if (!order.getRepeated()) {
+          checkAccounts(document, delta);
+        }
+        if (effects.format >= 3) {
+          checkDomains(document, delta);
+          checkRoleChanges(document, delta);
+        }
+        entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+      }
+    } catch (Refusal refusal) {
+      refuse(delta, refusal, order.getTimeMs());
+      return;
+    }
+    Version version =
+        new Version(
+            document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
+    ordered.add(version);
+    copy.lastHashes.add(version.number(), version.hash());
+    effects.noteRecency(order.getRecency());
+    if (effects.format >= 3 && Restores.lieBetween(copy.freshIndex, effects.index)) {
+      copy.freshVersion = version.number();
+      copy.freshIndex = effects.index;
+    }
+    orderedBytes += entry.bytes().size();
+    if (!document.domains().equals(domainsBefore)) {
+      updateMembers(document);
+    }
+    if (version.endsSegment() || Segment.isFull(ordered.size(), orderedBytes)) {
+      closeSegment();
+    }
+  }
+
+  private void checkBase(Conversation document, Delta delta) throws Refusal {
+    long base = delta.baseVersion();
+    if (copy.lastHashes.has(base, delta.baseHash())) {
+      return;
+    }
+    boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;
+    if (outsider || base > document.version()) {
+      return; // The document refuses both, and an outsider learns nothing about its hashes.
+    }
+    ByteString hash =
+        base > copy.version
+            ? ordered.get((int) (base - copy.version - 1)).hash()
+            : ledger.histories().hashAt(copy, base);
+    if (!hash.equals(delta.baseHash())) {
+      throw new Refusal(Refusal.BAD_BASE, "the base hash is not that of version " + base);
+    }
+  }
+
+  private void checkAccounts(Conversation document, Delta delta) throws Refusal {
+    for (int i = 0; i < delta.ops().size(); i++) {
+      if (delta.ops().get(i) instanceof Op.SetParticipant set
+          && copy.isLocal(set.address())
+          && mayInvite(document, delta)
+          && !ledger.invitations().existedBefore(set.address(), effects.index)) {
+        throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
+      }
+    }
+  }
+
+  private void checkDomains(Conversation document, Delta delta) throws Refusal {
+    if (copy.members.count() + delta.ops().size() <= Members.MOST || !mayInvite(document, delta)) {
+      return;
+    }
+    Set<String> added = new HashSet<>();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant set) {
+        added.add(Names.domainOf(set.address()));
+      }
+    }
+    added.removeIf(copy.members.domains()::contains);
+    if (!added.isEmpty() && copy.members.count() + added.size() > Members.MOST) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          "A conversation may have had participants of at most " + Members.MOST + " domains.");
+    }
+  }
+
+  private void checkRoleChanges(Conversation document, Delta delta) throws Refusal {
+    if (delta.ops().contains(RoleChangeMark.OP) && mayInvite(document, delta)) {
+      RoleChangeMark.check(document, delta);
+    }
+  }
+
+  /** The document refuses anyone else, who so learns nothing about accounts. */
+  private boolean mayInvite(Conversation document, Delta delta) {
+    Role role = document.role(delta.writer().author());
+    return document.version() == 0
+        ? delta.creates() && copy.isLocal(delta.writer().author())
+        : role != null && role != Role.READER;
+  }
+
+  private void refuse(Delta delta, Refusal cause, long timeMillis) {
+    effects.touch();
+    ledger.refusals().record(copy, Refusals.refusal(copy, delta, cause.code(), cause.getMessage()));
+    effects.alreadyRefused(delta, timeMillis);
+  }
+
+  private void updateMembers(Conversation document) {
+    Set<String> known = copy.members.domains();
+    for (String domain : document.domains()) {
+      if (!known.contains(domain)) {
+        ledger.meet(domain);
+      }
+    }
+    copy.members = ledger.cache().share(copy.members.with(document.domains(), document.version()));
+  }
+
+  void closeSegment() {
+    if (!ordered.isEmpty()) {
+      effects.extend(new Segment(copy.id(), copy.hash(), ordered, null));
+      ordered = new ArrayList<>(0);
+      orderedBytes = 0;
+    }
+  }
+
+  /** Our key signed this segment. If it does not replay, that key was in other hands. */
+  boolean recover(Segment segment) {
+    Members members = copy.members;
+    Conversation document = ledger.documents().of(copy);
+    try {
+      for (Version version : segment.versions()) {
+        Set<String> domainsBefore = document.domains();
+        ledger.documents().replay(copy, document, segment.prefix(version.number()));
+        if (!document.domains().equals(domainsBefore)) {
+          updateMembers(document);
+        }
+      }
+      return true;
+    } catch (BadHistoryException e) {
+      copy.members = members;
+      copy.lastHashes.clear();
+      copy.document = null;
+      return false;
+    }
+  }
+}
