@@ -3,6 +3,7 @@ package org.lattice.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,11 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.shard.ShardMap;
 
 /** Every shard judges by its own copy of the root's accounts. */
@@ -71,14 +76,29 @@ class SharedAccountsTest extends ShardStory {
 
   @Test
   void aCreationIsCopiedOnceHoweverOftenItIsSent() {
-    String id = idIn(LEFT, 0);
-    sharded.network().setStrays(0.5, Duration.ofMillis(300));
-    OpenConversation alices = start(id, ANN);
-    federation.runFor(Duration.ofSeconds(5));
-    sharded.network().setStrays(0, Duration.ZERO);
+    List<Row> logged = new ArrayList<>();
+    services(sharded.leader(), LEFT)
+        .ledger()
+        .listen(
+            new Ledger.Listener() {
+              @Override
+              public void applied(Command command) {
+                logged.addAll(command.getRows().getRowsList());
+              }
+            });
+    // The shard asks again before it has applied the first answer.
+    sharded.nodes().forEach(node -> node.storage().shard(LEFT).setLatency(Duration.ofSeconds(2)));
+    List<String> guests = List.of("gail", "gary", "gina", "glen", "greg");
+    for (String name : guests) {
+      var account = new Accounts.NewAccount(name, null, name + ".a-secret-for-the-simulation");
+      var _ = sharded.leader().domain().accounts().put(List.of(account));
+      federation.runFor(Duration.ofSeconds(3));
+    }
+    sharded.nodes().forEach(node -> node.storage().shard(LEFT).setLatency(Duration.ofMillis(1)));
+    federation.runFor(Duration.ofSeconds(30));
 
-    User.type(federation.user(ANN).open(id), "!");
-    awaitText(alices, ">!");
+    assertThat(logged)
+        .containsOnlyOnceElementsOf(guests.stream().map(Invitations::created).toList());
   }
 
   @Test
