@@ -8,6 +8,8 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.replication.ReplicaSettings;
 
@@ -102,6 +104,28 @@ class ManyPeersTest {
         "all have it",
         Duration.ofMillis(1500),
         () -> readers.stream().allMatch(reader -> User.text(reader).contains("!")));
+  }
+
+  /** Members compare heads, so they all come to have links with each other. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "8, 5"})
+  void aRelayThatRestartsIsNotFloodedByEveryPairOfMembers(int downSeconds, int framesPerLink) {
+    List<OpenConversation> readers = openEverywhere();
+    for (int i = 0; i < 60; i++) {
+      User.type(pad, "x");
+      federation.runFor(Duration.ofMillis(500));
+    }
+    federation.relay().kill();
+    User.type(pad, "!");
+    federation.runFor(Duration.ofSeconds(downSeconds));
+    var frames = new AtomicInteger();
+    federation.relay().intercept(_ -> frames.incrementAndGet() > 0);
+
+    federation.relay().restart();
+    federation.runFor(Duration.ofSeconds(1));
+
+    assertThat(readers).allMatch(reader -> User.text(reader).contains("!"));
+    assertThat(frames.get()).isLessThan(framesPerLink * PEERS * PEERS);
   }
 
   private List<OpenConversation> openEverywhere() {

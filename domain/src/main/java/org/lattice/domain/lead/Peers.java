@@ -328,6 +328,11 @@ final class Peers implements Outside, Links.Handler {
   }
 
   @Override
+  public boolean exchangesEdits(Link link) {
+    return ledger.isPeer(link.peer());
+  }
+
+  @Override
   public int gatherMillis() {
     return Math.max(gatherMillis.getAsInt(), junction == null ? 0 : junction.gatherMillis());
   }

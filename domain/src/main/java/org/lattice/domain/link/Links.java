@@ -98,6 +98,9 @@ public final class Links implements PeerChannels {
     /** A peer has shown trusted signer info. */
     void met(Signer signer);
 
+    /** Whether either end hosts something for the other. */
+    boolean exchangesEdits(Link link);
+
     /** For how long peers should gather changes. */
     int gatherMillis();
   }
@@ -208,11 +211,19 @@ public final class Links implements PeerChannels {
     };
   }
 
+  /**
+   * When a relay restarts, every domain does this at once, and the members of one conversation all
+   * have links with each other. So only those that carry edits are called, and as briefly as can
+   * be.
+   */
   private void reconnected(int relay) {
     for (Link link : List.copyOf(links.values())) {
       // A link that another relay has kept up finds this one again by itself.
-      if (link.relays().stream().allMatch(other -> other == relay)) {
-        greet(link.peer());
+      if (link.relays().stream().allMatch(other -> other == relay)
+          && handler.exchangesEdits(link)) {
+        if (!link.isConnected()) {
+          greet(link.peer());
+        }
         link.check();
       }
     }

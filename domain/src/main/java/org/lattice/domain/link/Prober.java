@@ -15,6 +15,9 @@ final class Prober {
   private static final long SHORTEST_GAP_NANOS = 100 * MILLI;
   private static final int PROBES_PER_HELLO = 4;
 
+  /** Links that only compare heads are many, and would all return at once after an outage. */
+  private static final int BYSTANDER_GAPS = 40;
+
   private final Loop loop;
   private final Link link;
   private final Links links;
@@ -56,7 +59,11 @@ final class Prober {
       links.greet(link.peer());
     }
     link.check();
-    alarm.after(Math.clamp(2 * link.timeoutNanos(), gap(16), LONGEST_GAP_NANOS));
+    long gap = Math.max(2 * link.timeoutNanos(), gap(16));
+    if (link.isLost() && !links.handler().exchangesEdits(link)) {
+      gap = Math.max(gap, BYSTANDER_GAPS * links.probeGapNanos());
+    }
+    alarm.after(Math.min(gap, LONGEST_GAP_NANOS));
   }
 
   private long gap(int fractionOfSilence) {
