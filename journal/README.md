@@ -63,6 +63,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |
 | [When a host has lost history](lost-history.md) | |
 | [Keeping the relay's own delay near a millisecond](relay-timing.md) | |
+| [Several relays, and a restart of the only one](several-relays.md) | |
 
 ## Trust and access
 
