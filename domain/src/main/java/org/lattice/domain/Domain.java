@@ -17,6 +17,7 @@ import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.ShardAnswers;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
@@ -209,6 +210,7 @@ public final class Domain implements DomainAccess {
       // Assigned before the store is read, so that it is closed even if that fails. Left running,
       // its timers would later tell the next log that entries were stored which are not.
       services = new Services(settings, environment, doors, balance);
+      ShardAnswers.serve(Domain.this, services, inspector());
       services.open(index);
     }
 

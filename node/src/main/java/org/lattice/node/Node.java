@@ -7,7 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
@@ -29,6 +31,7 @@ import org.lattice.node.http.StaticFiles;
 import org.lattice.node.session.ClientSocket;
 import org.lattice.node.session.PasswordHasher;
 import org.lattice.node.session.SignIn;
+import org.lattice.node.shards.ShardLoops;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
 import org.lattice.platform.local.DataFolder;
@@ -136,14 +139,15 @@ public final class Node {
     Router router = new Router(config.listening().proxies());
     HttpServer server = new HttpServer(loop, socketLoops, router, domain.settings().budget());
     PasswordHasher passwords = new PasswordHasher(loop);
-    Router.Handler health = _ -> Response.json(new Health(domain.logStatus().state())).now();
+    Router.Handler health =
+        _ -> status().thenApply(status -> Response.json(new Health(status.state())));
     router
         .add("GET", "/health", health)
-        .add("GET", "/ready", _ -> ready().now())
+        .add("GET", "/ready", _ -> ready())
         // HAProxy checks with OPTIONS, and at / unless it is given a path.
         .add("OPTIONS", "/health", health)
-        .add("OPTIONS", "/ready", _ -> ready().now())
-        .add("OPTIONS", "/", _ -> ready().now())
+        .add("OPTIONS", "/ready", _ -> ready())
+        .add("OPTIONS", "/", _ -> ready())
         .add(
             "GET",
             "/v1/server",
@@ -151,11 +155,10 @@ public final class Node {
         .add("GET", "/v1/socket", _ -> ClientSocket.accept(shards.gateways()).now());
     SignIn signIn = new SignIn(loop, domain, passwords);
     signIn.addTo(router);
-    UserApi.addTo(router, loop, domain, signIn);
+    UserApi.addTo(router, shards, signIn.bearers());
     AdminApi.addTo(
         router,
-        new Machinery(
-            config, loop, socketLoops, domain, log, siblings, relays, server.traffic(), keys),
+        new Machinery(config, loop, socketLoops, shards, siblings, relays, server.traffic(), keys),
         passwords);
     String web = System.getProperty("lattice.web");
     if (web != null) {
@@ -188,17 +191,18 @@ public final class Node {
     }
   }
 
-  /** Hands over the leadership first, so that the domain does not have to miss it and elect. */
+  /** Hands over every leadership first, so that no shard has to miss its leader and elect. */
   void stop() throws IOException, InterruptedException {
     stopping = true;
     LOG.info("Stopping");
     long deadline = System.nanoTime() + HANDOVER_NANOS;
-    if (loop.call(() -> leads() && hasSuccessor())) {
-      loop.execute(log::stepDown);
-      while (loop.call(() -> leads() || log.status().leader() == ReplicatedLog.NO_LEADER)
-          && System.nanoTime() - deadline < 0) {
-        Thread.sleep(5);
-      }
+    List<Shards.Copy> led = new ArrayList<>();
+    if (loop.call(this::hasSuccessor)) {
+      shards.copies().stream().filter(copy -> leaderOf(copy) == config.index()).forEach(led::add);
+    }
+    led.forEach(copy -> copy.loop().execute(copy.log()::stepDown));
+    while (!led.stream().allMatch(this::isLedByAnother) && System.nanoTime() - deadline < 0) {
+      Thread.sleep(5);
     }
     loop.close();
     socketLoops.forEach(NettyLoop::close);
@@ -207,8 +211,15 @@ public final class Node {
     LOG.info("Stopped");
   }
 
-  private boolean leads() {
-    return log.status().leader() == config.index();
+  private boolean isLedByAnother(Shards.Copy copy) {
+    int leader = leaderOf(copy);
+    return leader != config.index() && leader != ReplicatedLog.NO_LEADER;
+  }
+
+  /** Blocks. */
+  private static int leaderOf(Shards.Copy copy) {
+    return CompletableFuture.supplyAsync(() -> copy.log().status().leader(), copy.loop()::execute)
+        .join();
   }
 
   /** With one sibling left, the domain has no majority once this node goes, whoever leads. */
@@ -218,11 +229,18 @@ public final class Node {
             .allMatch(node -> node == config.index() || siblings.isConnected(node));
   }
 
-  private Response ready() {
-    ReplicatedLog.Status status = domain.logStatus();
-    if (stopping || !status.serving()) {
-      throw HttpException.unavailable(stopping ? "stopping" : status.state());
-    }
-    return Response.json(new Health(status.state()));
+  private CompletableFuture<ReplicatedLog.Status> status() {
+    return new ShardLoops(shards).statuses().thenApply(ShardLoops::together);
+  }
+
+  private CompletableFuture<Response> ready() {
+    return status()
+        .thenApply(
+            status -> {
+              if (stopping || !status.serving()) {
+                throw HttpException.unavailable(stopping ? "stopping" : status.state());
+              }
+              return Response.json(new Health(status.state()));
+            });
   }
 }

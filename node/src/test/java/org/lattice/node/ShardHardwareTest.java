@@ -2,10 +2,12 @@ package org.lattice.node;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +32,9 @@ import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.shard.ShardKey;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
+import org.lattice.node.admin.NodeStatus;
 import org.lattice.node.launch.Deployment;
 import org.lattice.node.launch.Layout;
 
@@ -45,8 +51,8 @@ class ShardHardwareTest {
 
   @TempDir Path dir;
 
-  @Test
-  void conversationsOutlastSplitsARestartAndALostDisk() throws Exception {
+  @BeforeEach
+  void splitTwice() throws Exception {
     Deployment files = Deployment.write(Layout.loopback(List.of(NAME), 3, 1, 0), dir);
     for (int node = 0; node < 3; node++) {
       configs.add(NodeConfig.read(files.nodeConfig(NAME, node)));
@@ -60,6 +66,10 @@ class ShardHardwareTest {
     writeAll(2);
     halve(1);
     writeAll(3);
+  }
+
+  @Test
+  void conversationsOutlastSplitsARestartAndALostDisk() throws Exception {
     assertThat(IDS).extracting(id -> copyOf(first(), id).shard()).containsOnly(1, 2);
 
     stopAll();
@@ -73,6 +83,71 @@ class ShardHardwareTest {
       }
     }
     writeAll(4);
+  }
+
+  @Test
+  void theAdminApiOfEveryNodeCoversEveryShard() throws Exception {
+    for (NodeConfig config : configs) {
+      AdminClient admin = AdminClient.of(config, config.index());
+      assertThat(admin.heads("", 100))
+          .map(Admin.Head::conversation)
+          .isEqualTo(IDS.stream().sorted().toList());
+      assertThat(admin.heads(IDS)).map(Admin.Head::version).containsOnly(3L);
+      assertThat(admin.inspect(IDS)).map(Admin.Checked::version).containsOnly(3L);
+      assertThat(admin.history(IDS.stream().map(id -> new Admin.Range(id, 1, 9)).toList()))
+          .allSatisfy(history -> assertThat(history.entries()).hasSize(2));
+      for (String id : IDS) {
+        assertThat(admin.content(id)).isNotEmpty();
+        assertThat(admin.export(id, OutputStream.nullOutputStream())).isEqualTo("live");
+      }
+      assertThatThrownBy(() -> admin.resume(IDS.getFirst()))
+          .hasMessageContaining("not one of the stopped");
+      assertThatThrownBy(() -> admin.backup(OutputStream.nullOutputStream()))
+          .hasMessageContaining("has split into several shards");
+      assertThat(admin.status().shards()).map(NodeStatus.Shard::shard).containsExactly(0, 1, 2);
+      assertThat(admin.metrics())
+          .contains("\nlattice_serving 1\n", "\nlattice_shard_serving{shard=\"2\"} 1\n")
+          .contains("lattice_stage_seconds_count{stage=\"loop_turn\",shard=\"0\"}");
+    }
+  }
+
+  @Test
+  void aNodeWithAShardThatIsHeldUpIsNotReady() throws Exception {
+    AdminClient admin = AdminClient.of(configs.getLast(), 2);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    requireNonNull(nodes.getLast().shards().copy(2)).loop().execute(release::join);
+    try {
+      assertThat(admin.ready()).isFalse();
+      assertThat(admin.status().serving()).isFalse();
+      assertThat(admin.status().state()).isEqualTo("shard 2: its thread is held up");
+    } finally {
+      release.complete(null);
+    }
+    await(admin::ready);
+  }
+
+  @Test
+  void aNodeThatStopsHandsOverEveryShard() throws Exception {
+    Node stopping = nodes.get(leaderOf(first(), 2));
+    int number = nodes.indexOf(stopping);
+    nodes.remove(stopping);
+
+    stopping.stop();
+
+    for (int shard = 0; shard < 3; shard++) {
+      int led = shard;
+      assertThat(nodes)
+          .map(node -> leaderOf(node.shards(), led))
+          .doesNotContain(number)
+          .anyMatch(leader -> leader >= 0);
+    }
+  }
+
+  private static int leaderOf(Shards shards, int shard) {
+    return requireNonNull(
+        call(
+            requireNonNull(shards.copy(shard)),
+            copy -> CompletableFuture.completedFuture(copy.logStatus().leader())));
   }
 
   @AfterEach

@@ -14,6 +14,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.service.Services;
@@ -59,7 +60,7 @@ class FailedStepTest extends CallStory {
   void aListingFailsOnlyItsCall() {
     spoilPad(B);
 
-    assertFails(nodeOf(BOB).domain().call(services -> services.inboxes().list(BOB, QUERY)));
+    assertFails(new Inbox(nodeOf(BOB).domain(), BOB).list(QUERY));
 
     assertThat(answer(reads(BOB).document(OTHER, Conversation::version))).isEqualTo("ok");
   }

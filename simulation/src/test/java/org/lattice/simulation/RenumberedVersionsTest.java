@@ -145,7 +145,7 @@ class RenumberedVersionsTest extends CallStory {
         };
     Runnable end =
         await(EventSubscription.resume(node.domain(), follower, EventId.parse(id)))
-            .start(node.process(), listener);
+            .start(node.process(), node.domain()::connect, listener);
     federation.runFor(ofSeconds(2));
     end.run();
     return closings;

@@ -1,7 +1,9 @@
 package org.lattice.cli.operate;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.net.URI;
@@ -13,6 +15,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,7 +63,10 @@ record DomainStatus(String domain, List<Answer> nodes) {
 
   /** Any one node can be stopped. */
   boolean allServing() {
-    return serving() == nodes.size() && leader().isPresent();
+    // The root's leader may be of a release that lists no shards.
+    return serving() == nodes.size()
+        && leader().isPresent()
+        && shards().tailMap(1).values().stream().allMatch(copies -> leaderOf(copies).isPresent());
   }
 
   boolean hasProblems() {
@@ -77,6 +84,9 @@ record DomainStatus(String domain, List<Answer> nodes) {
 
   String describe() {
     StringBuilder text = new StringBuilder(headline()).append("\n\n").append(nodeTable());
+    if (shards().size() > 1) {
+      text.append('\n').append(shardTable());
+    }
     for (Answer answer : nodes) {
       NodeStatus status = answer.status();
       for (String problem :
@@ -181,6 +191,33 @@ record DomainStatus(String domain, List<Answer> nodes) {
           lag,
           answer.state());
     }
+    return table;
+  }
+
+  /** By shard, the copies of the nodes that answered. */
+  private SortedMap<Integer, List<NodeStatus.Shard>> shards() {
+    return statuses()
+        .flatMap(status -> status.shards().stream())
+        .collect(groupingBy(NodeStatus.Shard::shard, TreeMap::new, toList()));
+  }
+
+  private static Optional<NodeStatus.Shard> leaderOf(List<NodeStatus.Shard> copies) {
+    return copies.stream()
+        .filter(NodeStatus.Shard::leading)
+        .max(comparingLong(NodeStatus.Shard::term));
+  }
+
+  private Table shardTable() {
+    Table table = new Table("SHARD", "LEADER", "TERM", "SERVING", "OPEN");
+    shards()
+        .forEach(
+            (shard, copies) ->
+                table.add(
+                    shard,
+                    leaderOf(copies).map(leader -> "node " + leader.leader()).orElse("-"),
+                    copies.stream().mapToLong(NodeStatus.Shard::term).max().orElse(0),
+                    copies.stream().filter(NodeStatus.Shard::serving).count(),
+                    copies.stream().mapToInt(copy -> copy.counters().openConversations()).sum()));
     return table;
   }
 

@@ -30,6 +30,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
+import org.lattice.domain.shard.ShardMap;
 
 /** This domain's users and their tokens. Bad arguments throw {@link IllegalArgumentException}. */
 public final class Accounts {
@@ -332,10 +333,18 @@ public final class Accounts {
   /** The account that a valid token belongs to. */
   public CompletableFuture<Optional<Account>> authenticate(String token) {
     ByteString key = Tokens.key(token);
-    return domain.read(
+    Function<Services, Optional<Account>> owner =
         services ->
-            Optional.ofNullable(rows(services).owner(key))
-                .flatMap(name -> account(services, name)));
+            Optional.ofNullable(rows(services).owner(key)).flatMap(name -> account(services, name));
+    return domain
+        .read(owner)
+        .thenCompose(
+            found ->
+                found.isPresent() || domain.settings().shard() == ShardMap.ROOT
+                    ? CompletableFuture.completedFuture(found)
+                    : domain
+                        .call(services -> services.sharedAccounts().catchUp())
+                        .thenCompose(_ -> domain.read(owner)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Comparator.comparing;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.gather.Gathering;
+import org.lattice.domain.gather.Questions;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -20,6 +23,8 @@ import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.GatherProto.Heads;
+import org.lattice.domain.proto.GatherProto.HeadsQuestion;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.protocol.Segment;
@@ -59,7 +64,13 @@ public final class Inspector {
       List<PeerStatus> peers,
       List<Stopped> stopped,
       List<String> unreported,
-      List<String> untrusted) {}
+      List<String> untrusted) {
+    /** Of a node that has no store to look at. */
+    public static Status idle(ReplicatedLog.Status log) {
+      return new Status(
+          log, false, new Counters(0, 0, 0, 0, 0), List.of(), List.of(), List.of(), List.of());
+    }
+  }
 
   /** {@code entries} counts those added to histories since this node started. */
   public record Counters(
@@ -86,14 +97,7 @@ public final class Inspector {
   public Status status() {
     Services services = domain.services();
     if (services == null) {
-      return new Status(
-          domain.logStatus(),
-          false,
-          new Counters(0, 0, 0, 0, 0),
-          List.of(),
-          List.of(),
-          List.of(),
-          List.of());
+      return Status.idle(domain.logStatus());
     }
     Ledger ledger = services.ledger();
     List<Stopped> stopped = new ArrayList<>();
@@ -150,21 +154,49 @@ public final class Inspector {
   /** The conversations held, in order of id. Only an empty page means the end. */
   public CompletableFuture<List<Head>> heads(String after, int limit) {
     int most = Math.clamp(limit, 1, MOST_HEADS);
-    List<Head> heads = new ArrayList<>();
-    String[] last = {after};
+    HeadsQuestion question = HeadsQuestion.newBuilder().setAfter(after).setLimit(most).build();
+    return domain
+        .call(
+            services -> {
+              Gathering gathering = services.gathering();
+              return gathering.isAlone()
+                  ? headsHere(question).thenApply(List::of)
+                  : gathering.askEach(gathering.shards(), Questions.HEADS, _ -> question);
+            })
+        .thenApply(
+            pages ->
+                pages.stream()
+                    .flatMap(page -> page.getHeadsList().stream())
+                    .map(one -> new Head(one.getConversation(), one.getVersion(), one.getHash()))
+                    .sorted(comparing(Head::conversation))
+                    .limit(most)
+                    .toList());
+  }
+
+  /** This shard's part of {@link #heads}. */
+  public CompletableFuture<Heads> headsHere(HeadsQuestion question) {
+    int most = question.getLimit();
+    Heads.Builder heads = Heads.newBuilder();
+    String[] last = {question.getAfter()};
     return domain.readInSteps(
         (services, result) -> {
           List<String> ids =
               services
                   .ledger()
                   .cache()
-                  .ids("", last[0], Math.min(most - heads.size(), HEADS_PER_STEP));
+                  .ids("", last[0], Math.min(most - heads.getHeadsCount(), HEADS_PER_STEP));
           ids.stream()
               .map(id -> head(services, id))
               .filter(head -> head.version() > 0)
-              .forEach(heads::add);
-          if (ids.isEmpty() || heads.size() == most) {
-            result.complete(heads);
+              .forEach(
+                  head ->
+                      heads.addHeads(
+                          Heads.Head.newBuilder()
+                              .setConversation(head.conversation())
+                              .setVersion(head.version())
+                              .setHash(head.hash())));
+          if (ids.isEmpty() || heads.getHeadsCount() == most) {
+            result.complete(heads.build());
           } else {
             last[0] = ids.getLast();
           }

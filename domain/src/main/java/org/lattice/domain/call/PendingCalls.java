@@ -38,7 +38,7 @@ public final class PendingCalls {
             .guard(
                 () -> {
                   timeout.cancel();
-                  result.complete(reader.get());
+                  unlessMoved(result, () -> result.complete(reader.get()));
                 }));
     return result;
   }
@@ -50,7 +50,7 @@ public final class PendingCalls {
         loopOf(result)
             .guardStep(
                 () -> {
-                  step.accept(result);
+                  unlessMoved(result, () -> step.accept(result));
                   return !result.isDone();
                 }));
     return result;
@@ -104,6 +104,15 @@ public final class PendingCalls {
   public void close() {
     closed = true;
     List.copyOf(calls.values()).forEach(PendingCalls::fail);
+  }
+
+  /** A call that began before a split may find its conversation gone, which is no fault. */
+  private static void unlessMoved(CompletableFuture<?> call, Runnable step) {
+    try {
+      step.run();
+    } catch (NotHeldException e) {
+      call.completeExceptionally(e);
+    }
   }
 
   private static void fail(CompletableFuture<?> call) {

@@ -239,8 +239,7 @@ final class Dealings {
         part.send(new ToShard.WatchInbox(part.number, watchesInbox));
       }
     }
-    // A program's gateway reaches only its own shard.
-    return !watchesInbox || routes.isWhole() || connection.isProgram();
+    return !watchesInbox || routes.isWhole();
   }
 
   private void deferDropped() {

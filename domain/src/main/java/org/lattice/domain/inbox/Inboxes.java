@@ -11,6 +11,7 @@ import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Invitations;
@@ -73,11 +74,18 @@ public final class Inboxes implements Ledger.Listener {
       PendingCalls calls,
       Ledger ledger,
       Consumer<Command> leader,
+      Gathering gathering,
       Consumer<GivenPage> siblings) {
     this.givenPages = new GivenPages(loop.random(), siblings);
     this.listingParts =
         new Listing.Parts(
-            loop, background, new BackgroundWork(loop, SEARCH_SHARE), calls, ledger, leader);
+            loop,
+            background,
+            new BackgroundWork(loop, SEARCH_SHARE),
+            calls,
+            ledger,
+            leader,
+            gathering);
     this.background = background;
     this.watchers = new Watchers(loop);
     this.access = ledger.access();
@@ -88,14 +96,15 @@ public final class Inboxes implements Ledger.Listener {
     this.batcher = new Batcher(loop, GAP_NANOS, this::startTelling);
   }
 
-  public CompletableFuture<InboxPage> list(String address, InboxQuery query) {
-    return list(address, query, _ -> {});
+  /** {@code reading} is told each conversation at the moment when its document is at its head. */
+  public CompletableFuture<Portion> list(
+      String address, InboxQuery query, Stretch stretch, Consumer<String> reading) {
+    return new Listing(listingParts, this, address, query, stretch, reading).start();
   }
 
-  /** {@code reading} is told each conversation at the moment when its document is at its head. */
-  public CompletableFuture<InboxPage> list(
-      String address, InboxQuery query, Consumer<String> reading) {
-    return new Listing(listingParts, this, address, query, reading).start();
+  public CompletableFuture<Portion.Prospect> prospect(
+      String address, InboxQuery query, Stretch stretch) {
+    return new Listing(listingParts, this, address, query, stretch, _ -> {}).prospect();
   }
 
   /** About how much memory a listing of the account's inbox takes. */

@@ -3,9 +3,8 @@ package org.lattice.domain.inbox;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,15 +12,18 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.GatherProto.ParentQuestion;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.Status;
 
-/** The making of one page of an inbox, in steps. */
+/** The making of one shard's portion of a page of an inbox, in steps. */
 final class Listing {
   /**
    * A search that has found something, or whose memory others need, ends its page after this long,
@@ -45,7 +47,7 @@ final class Listing {
   private final Walk walk;
   private final Consumer<String> reading;
   private final BooleanSupplier crowded;
-  private final SortedMap<Place, Summary> found = new TreeMap<>();
+  private final List<Portion.Entry> found = new ArrayList<>();
 
   private @Nullable Order order;
   private boolean ordered;
@@ -58,6 +60,7 @@ final class Listing {
   private boolean checking;
 
   private boolean mayScan;
+  private @Nullable ForeignParent foreignParent;
 
   private @Nullable Place current;
   private @Nullable Search search;
@@ -69,10 +72,16 @@ final class Listing {
       BackgroundWork searches,
       PendingCalls calls,
       Ledger ledger,
-      Consumer<Command> leader) {}
+      Consumer<Command> leader,
+      Gathering gathering) {}
 
   Listing(
-      Parts parts, Inboxes inboxes, String address, InboxQuery query, Consumer<String> reading) {
+      Parts parts,
+      Inboxes inboxes,
+      String address,
+      InboxQuery query,
+      Stretch stretch,
+      Consumer<String> reading) {
     this.parts = parts;
     this.reading = reading;
     this.inboxes = inboxes;
@@ -83,24 +92,39 @@ final class Listing {
     this.crowded = query.crowded();
     this.limit = query.limit();
     this.parent = query.parent();
-    this.walk = new Walk(query.after(), inboxes.givenPages());
+    this.walk = new Walk(stretch);
     this.startNanos = parts.loop().nanos();
   }
 
-  CompletableFuture<InboxPage> start() {
+  CompletableFuture<Portion> start() {
     return parts
         .calls()
         .read(() -> true)
         .thenCompose(
             _ -> {
-              CompletableFuture<InboxPage> result = parts.calls().start();
+              CompletableFuture<Portion> result = parts.calls().start();
               walk.begin(ledger.appliedIndex());
               work(result);
               return result;
             });
   }
 
-  private void work(CompletableFuture<InboxPage> result) {
+  /** One place more than the limit, which shows whether the page will be the last. */
+  CompletableFuture<Portion.Prospect> prospect() {
+    return parts
+        .calls()
+        .readInSteps(
+            result -> {
+              walk.begin(ledger.appliedIndex());
+              Order sorted = sort();
+              if (sorted != null) {
+                List<Point> next = walk.next(sorted, limit + 1).stream().map(Place::point).toList();
+                result.complete(new Portion.Prospect(next, walk.sinceIndex(), sorted.isPartial()));
+              }
+            });
+  }
+
+  private void work(CompletableFuture<Portion> result) {
     (words.isEmpty() ? parts.background() : parts.searches())
         .add(
             parts
@@ -111,6 +135,10 @@ final class Listing {
                       paused = false;
                       checking = false;
                       step(result);
+                      if (foreignParent != null && !foreignParent.isReply().isDone()) {
+                        var _ = foreignParent.isReply().whenComplete((_, _) -> work(result));
+                        return false;
+                      }
                       if ((paused || checking)
                           && parts.loop().nanos() - startNanos > DEADLINE_NANOS) {
                         result.complete(page());
@@ -121,23 +149,36 @@ final class Listing {
                     }));
   }
 
-  private void step(CompletableFuture<InboxPage> result) {
+  /** Returns the order once it is up to date, and until then does a step towards that. */
+  private @Nullable Order sort() {
+    if (ordered) {
+      return order;
+    }
     if (order == null) {
       order =
           parent == null
               ? inboxes.orders().use(address)
               : new Order(address, Keys.REPLY.of(parent));
     }
-    if (!ordered) {
-      ordered = !order.fill(ledger) && !inboxes.spread();
-      orderedNanos = parts.loop().nanos();
-      if (ordered && parent == null) {
-        inboxes.trigramBuilder().offer(address, inboxes.orders().use(address));
-      }
+    ordered = !order.fill(ledger) && !inboxes.spread();
+    orderedNanos = parts.loop().nanos();
+    if (ordered && parent == null) {
+      inboxes.trigramBuilder().offer(address, inboxes.orders().use(address));
+    }
+    return null;
+  }
+
+  private void step(CompletableFuture<Portion> result) {
+    if (foreignParent != null && foreignParent.isReply().isCompletedExceptionally()) {
+      result.completeExceptionally(foreignParent.isReply().exceptionNow());
+      return;
+    }
+    Order sorted = sort();
+    if (sorted == null) {
       return;
     }
     if (current == null) {
-      current = walk.peek(order);
+      current = walk.peek(sorted);
       if (walk.isOver() || (current != null && isFull())) {
         result.complete(page());
         return;
@@ -161,15 +202,13 @@ final class Listing {
       walk.pass();
       current = null;
       search = null;
+      foreignParent = null;
     }
   }
 
-  private InboxPage page() {
-    List<String> given = found.keySet().stream().map(Place::conversation).toList();
-    return new InboxPage(
-        List.copyOf(found.values()),
-        walk.isOver() ? null : walk.endPage(given),
-        order != null && order.isPartial());
+  private Portion page() {
+    return new Portion(
+        List.copyOf(found), walk.end(), walk.sinceIndex(), order != null && order.isPartial());
   }
 
   private boolean isFull() {
@@ -200,11 +239,10 @@ final class Listing {
     if (search == null) {
       String named =
           PrivateReplies.conversationIn(document.attributes().get(PrivateReplies.PARENT));
-      ConversationCopy parentCopy = named == null ? null : ledger.conversation(named);
-      if (parentCopy != null && check(parentCopy)) {
+      Boolean isReply = named == null ? Boolean.FALSE : isReplyTo(named, document);
+      if (isReply == null) {
         return true;
       }
-      boolean isReply = parentCopy != null && isReplyTo(parentCopy, document);
       if (parent != null && !(isReply && parent.equals(named))) {
         return false;
       }
@@ -227,7 +265,8 @@ final class Listing {
               search.match(),
               repliesTo);
       if (!onlyUnread || summary.isUnread()) {
-        found.put(place, summary);
+        found.add(
+            new Portion.Entry(place.rank(), walk.isLate(), summary, Status.getDefaultInstance()));
       }
     } else {
       search.leaveFilter(ledger.store(), document);
@@ -257,7 +296,21 @@ final class Listing {
     return ReadMarks.isAt(ledger.store(), address, place);
   }
 
-  private boolean isReplyTo(ConversationCopy parentCopy, Conversation reply) {
+  /** Null if it takes another step to tell. */
+  private @Nullable Boolean isReplyTo(String named, Conversation reply) {
+    if (!ledger.holds(named)) {
+      ParentQuestion question = ForeignParent.question(named, address, reply);
+      // The reply may have gained people while the answer was on its way.
+      if (foreignParent == null || !foreignParent.question().equals(question)) {
+        foreignParent = ForeignParent.ask(parts.gathering(), question);
+        return null;
+      }
+      return foreignParent.isReply().join();
+    }
+    ConversationCopy parentCopy = ledger.conversation(named);
+    if (check(parentCopy)) {
+      return null;
+    }
     Conversation document = ledger.documents().of(parentCopy);
     return ledger.access().admits(parentCopy, document, address)
         && PrivateReplies.belongs(reply, document);

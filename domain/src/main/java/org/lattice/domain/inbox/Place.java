@@ -60,6 +60,10 @@ record Place(long rank, String conversation, long stamp, long version, long chan
     return hash.asReadOnlyByteBuffer().getLong();
   }
 
+  Point point() {
+    return new Point(rank, conversation);
+  }
+
   @Override
   public int compareTo(Place other) {
     int byRank = Long.compare(other.rank, rank);

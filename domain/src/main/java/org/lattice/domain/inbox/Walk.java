@@ -1,88 +1,73 @@
 package org.lattice.domain.inbox;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static org.lattice.domain.inbox.Point.BY_ID;
 
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page's part of a walk through an inbox, which may go on through any node. A conversation that
- * changes meanwhile moves up, perhaps past the walk. So the walk goes down by recency, and then by
- * id through all that have changed since it began and that it has not given yet.
+ * One shard's stretch of a walk through an inbox, which may go on through any node. A conversation
+ * that changes meanwhile moves up, perhaps past the walk. So the walk goes down by recency, and
+ * then by id through all that have changed since it began and that it has not given yet.
  */
 final class Walk {
   private static final int PLACES_PER_STEP = 1024;
-
-  /** Stands for the rank in the second part. */
-  private static final long BY_ID = -1;
-
-  private static final long NOT_BEGUN = -1;
-  private static final String BAD_CURSOR = "after must be the next of an earlier page";
 
   /** Taken together, so that a page of the usual kind shows one moment. */
   private final ArrayDeque<Place> ahead = new ArrayDeque<>();
 
   private final Set<String> passed = new HashSet<>();
-  private final GivenPages pages;
-
-  /** The page before this one, and what the walk has given up to there. */
-  private long lastPage;
-
-  private @Nullable Predicate<String> given;
-  private long sinceIndex = NOT_BEGUN;
-  private long rank = Place.TOP.rank();
-  private String conversation = "";
+  private final Stretch stretch;
+  private long sinceIndex;
+  private Point at;
   private boolean over;
 
-  /** The cursor is {@code rank:conversation:index:page}, or empty. Earlier releases gave two. */
-  Walk(String cursor, GivenPages pages) {
-    this.pages = pages;
-    if (!cursor.isEmpty()) {
-      List<String> parts = Splitter.on(':').splitToList(cursor);
-      checkArgument(parts.size() == 2 || parts.size() == 4, BAD_CURSOR);
-      rank = number(parts.getFirst());
-      conversation = parts.get(1);
-      if (parts.size() == 4) {
-        sinceIndex = number(parts.get(2));
-        lastPage = number(parts.get(3));
-      }
-    }
-  }
-
-  private static long number(String part) {
-    Long number = Longs.tryParse(part);
-    checkArgument(number != null, BAD_CURSOR);
-    return number;
+  Walk(Stretch stretch) {
+    this.stretch = stretch;
+    this.sinceIndex = stretch.sinceIndex();
+    this.at = stretch.after();
   }
 
   /** The order will show every change up to this log index before it is used. */
   void begin(long index) {
-    sinceIndex = sinceIndex == NOT_BEGUN ? index : sinceIndex;
+    sinceIndex = sinceIndex == Stretch.NOT_BEGUN ? index : sinceIndex;
+  }
+
+  long sinceIndex() {
+    return sinceIndex;
+  }
+
+  /** The next places of the first part. */
+  List<Place> next(Order order, int most) {
+    return isLate()
+        ? List.of()
+        : order.after(new Place(at.rank(), at.conversation(), 0, 0, 0), most);
   }
 
   /** The next place. Null if it takes another step to find one, or {@link #isOver}. */
   @Nullable Place peek(Order order) {
-    if (ahead.isEmpty() && rank != BY_ID) {
-      ahead.addAll(order.after(new Place(rank, conversation, 0, 0, 0), PLACES_PER_STEP));
+    if (ahead.isEmpty() && !isLate()) {
+      ahead.addAll(next(order, PLACES_PER_STEP));
       if (ahead.isEmpty()) {
-        rank = BY_ID;
-        conversation = "";
+        at = new Point(BY_ID, "");
       }
     }
+    Point through = stretch.through();
+    if (through != null && (isLate() || ahead.getFirst().point().compareTo(through) > 0)) {
+      over = true;
+      return null;
+    }
     if (ahead.isEmpty()) {
-      List<Place> next = order.afterId(conversation, PLACES_PER_STEP);
+      List<Place> next = order.afterId(at.conversation(), PLACES_PER_STEP);
       next.stream()
           .filter(place -> place.changedIndex() > sinceIndex && isNew(place.conversation()))
           .forEach(ahead::add);
       over = next.isEmpty();
       if (ahead.isEmpty() && !over) {
-        conversation = next.getLast().conversation();
+        at = new Point(BY_ID, next.getLast().conversation());
       }
     }
     return ahead.peekFirst();
@@ -91,28 +76,30 @@ final class Walk {
   /** Goes past the place that {@link #peek} gave. */
   void pass() {
     Place place = ahead.removeFirst();
-    rank = rank == BY_ID ? BY_ID : place.rank();
-    conversation = place.conversation();
-    passed.add(conversation);
+    at = isLate() ? new Point(BY_ID, place.conversation()) : place.point();
+    passed.add(place.conversation());
   }
 
   boolean hasPassedAny() {
     return !passed.isEmpty();
   }
 
+  /** Whether it is in the second part. */
+  boolean isLate() {
+    return at.rank() == BY_ID;
+  }
+
+  /** Whether the stretch has no more. */
   boolean isOver() {
     return over;
   }
 
-  /** Ends a page that gives these conversations. Returns the cursor of the next. */
-  String endPage(List<String> conversations) {
-    return rank + ":" + conversation + ":" + sinceIndex + ":" + pages.add(lastPage, conversations);
+  /** How far it has come. Null at the end of the whole walk. */
+  @Nullable Point end() {
+    return over ? stretch.through() : at;
   }
 
   private boolean isNew(String id) {
-    if (given == null) {
-      given = pages.upTo(lastPage);
-    }
-    return !passed.contains(id) && !given.test(id);
+    return !passed.contains(id) && !stretch.given().test(id);
   }
 }

@@ -53,6 +53,7 @@ public final class Leader implements Ledger.Listener {
   private final Outside outside;
   private final AccountCheck accountCheck;
   private final Lease lease;
+  private final Timekeeper time;
 
   /**
    * @param nodes takes a note for every node, this one included
@@ -76,7 +77,7 @@ public final class Leader implements Ledger.Listener {
     ledger.hallmarks().ensureSecret(scope.random(), rounds);
     SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
     Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
-    Timekeeper time = new Timekeeper(scope, ledger, rounds);
+    this.time = new Timekeeper(scope, ledger, rounds);
     BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
     this.term = new LeaderTerm(scope, ledger, rounds);
     this.rootConflicts = new RootConflicts(term, signerGate, background);
@@ -91,6 +92,10 @@ public final class Leader implements Ledger.Listener {
         ledger.keys().hasFollowed()
             ? new Peers(parts, environment, spareCores)
             : new ThroughHome(parts, environment.neighbours());
+  }
+
+  public Timekeeper time() {
+    return time;
   }
 
   /** {@code before} is the last that an earlier leader told this node. */

@@ -33,10 +33,12 @@ public final class Timekeeper {
   private final ClockWatch watch;
   private final Rounds rounds;
   private final long startNanos;
-  private final long startRecency;
+
+  /** It moves only to {@linkplain #follow follow} another shard. */
+  private volatile long startRecency;
 
   /** Where leaders began. Just below each, the scale skips what the leader before had reserved. */
-  private final List<Long> starts;
+  private volatile List<Long> starts;
 
   private long reservedRecency;
 
@@ -52,9 +54,26 @@ public final class Timekeeper {
     RecencyRow row = Stored.parse(RecencyRow.parser(), stored == null ? Keys.NOTHING : stored);
     this.startNanos = loop.nanos();
     this.startRecency = 1 + row.getReserved() + Math.max(0, loop.wallMillis() - row.getWallMs());
-    List<Long> all = new ArrayList<>(row.getStartsList());
-    all.add(startRecency);
-    this.starts = List.copyOf(all.subList(Math.max(0, all.size() - MOST_STARTS), all.size()));
+    this.starts = withStart(row.getStartsList(), startRecency);
+  }
+
+  private static List<Long> withStart(List<Long> earlier, long start) {
+    List<Long> all = new ArrayList<>(earlier);
+    all.add(start);
+    return List.copyOf(all.subList(Math.max(0, all.size() - MOST_STARTS), all.size()));
+  }
+
+  /** Skips ahead to where another shard's scale has been seen, so that all have the same. */
+  public void follow(long othersNow) {
+    long ahead = othersNow - now();
+    if (ahead <= 0) {
+      return;
+    }
+    startRecency = othersNow - (loop.nanos() - startNanos) / MILLI;
+    offsets.replaceAll((_, offset) -> offset + ahead);
+    if (ahead > RESERVED_MILLIS / 2) {
+      starts = withStart(starts, othersNow);
+    }
   }
 
   /** Takes the clock of a peer's packet, before its segments. */
@@ -103,7 +122,8 @@ public final class Timekeeper {
       return now;
     }
     long recency = timeMillis + offset;
-    for (int i = starts.size() - 1; i >= 0 && recency < starts.get(i); i--) {
+    List<Long> skips = starts;
+    for (int i = skips.size() - 1; i >= 0 && recency < skips.get(i); i--) {
       recency -= 1 + RESERVED_MILLIS;
     }
     return Math.clamp(recency, 1, now);
@@ -125,7 +145,8 @@ public final class Timekeeper {
     return now;
   }
 
-  private long now() {
+  /** The present, on the scale. It may be logged only by way of {@link #reserve}. */
+  public long now() {
     return startRecency + (loop.nanos() - startNanos) / MILLI;
   }
 }

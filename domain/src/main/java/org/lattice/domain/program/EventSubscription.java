@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.lattice.document.Conversation;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.HeldVersions;
@@ -20,7 +23,6 @@ public final class EventSubscription {
   /** Resuming from this is answered with DIVERGED. */
   private static final ByteString NO_HISTORYS_HASH = ByteString.copyFrom(new byte[32]);
 
-  private final DomainAccess domain;
   private final String token;
   private final ClientMessage request;
   private final long firstAmbiguous;
@@ -28,9 +30,7 @@ public final class EventSubscription {
   /** Who follows which conversation. */
   public record Follower(String address, String token, String conversation) {}
 
-  private EventSubscription(
-      DomainAccess domain, String token, ClientMessage request, long firstAmbiguous) {
-    this.domain = domain;
+  private EventSubscription(String token, ClientMessage request, long firstAmbiguous) {
     this.token = token;
     this.request = request;
     this.firstAmbiguous = firstAmbiguous;
@@ -65,9 +65,13 @@ public final class EventSubscription {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  public static EventSubscription toInbox(DomainAccess domain, String token) {
+  public static EventSubscription toInbox(String token) {
     ClientMessage request = ClientMessage.newBuilder().setWatchInbox(true).build();
-    return new EventSubscription(domain, token, request, Long.MAX_VALUE);
+    return new EventSubscription(token, request, Long.MAX_VALUE);
+  }
+
+  public boolean isOfInbox() {
+    return request.hasWatchInbox();
   }
 
   /** The id of a version that came in an update, which ends at the witness with this hash. */
@@ -82,9 +86,10 @@ public final class EventSubscription {
   }
 
   /** The listener gets the frames of the client protocol, heartbeats included. Returns its end. */
-  public Runnable start(Loop loop, LocalConnection.Listener listener) {
+  public Runnable start(
+      Loop loop, Function<ClientLink, ClientInput> door, LocalConnection.Listener listener) {
     LocalConnection connection = new LocalConnection(loop, listener);
-    connection.open(domain, token);
+    connection.open(door, token);
     connection.tell(request.toBuilder());
     return connection::hangUp;
   }
@@ -112,7 +117,6 @@ public final class EventSubscription {
                                 place.apply(services, document).setConversation(conversation);
                             ConversationCopy copy = services.ledger().conversation(conversation);
                             return new EventSubscription(
-                                domain,
                                 follower.token(),
                                 ClientMessage.newBuilder().setOpen(open).build(),
                                 services.ledger().cache().restores().firstAmbiguous(copy));

@@ -13,6 +13,9 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.GatherProto.Texts;
+import org.lattice.domain.proto.GatherProto.TextsQuestion;
+import org.lattice.domain.proto.GatherProto.UnsavedText;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -48,18 +51,33 @@ public final class HeldTexts {
 
   /** {@code after} is the {@code next} of the page before, or empty. */
   public CompletableFuture<Page> list(String after) {
-    TextId from =
-        after.isEmpty() ? START : TextId.parse(after, "after must be the next of an earlier page");
-    return domain.call(
-        services ->
-            services
-                .calls()
-                .read(() -> heldAfter(services.ledger(), from))
-                .thenCompose(held -> gather(services, held)));
+    return UnsavedTexts.list(domain, question(after))
+        .thenApply(
+            page -> {
+              List<Text> texts = page.getTextsList().stream().map(HeldTexts::text).toList();
+              return new Page(texts, page.getMore() ? texts.getLast().id() : null);
+            });
   }
 
-  /** Whether the account has so little that listing it takes one step, and hardly any memory. */
-  public static boolean isLittle(Ledger ledger, String address) {
+  /** Whether the account has so little that listing it takes hardly any memory. */
+  public CompletableFuture<Boolean> isLittle() {
+    return UnsavedTexts.areLittle(domain, question(""));
+  }
+
+  private TextsQuestion question(String after) {
+    return TextsQuestion.newBuilder().setAddress(address).setHeld(true).setAfter(after).build();
+  }
+
+  static CompletableFuture<Texts> here(Services services, String address, String after) {
+    TextId from =
+        after.isEmpty() ? START : TextId.parse(after, "after must be the next of an earlier page");
+    return services
+        .calls()
+        .read(() -> heldAfter(services.ledger(), address, from))
+        .thenCompose(held -> gather(services, address, held));
+  }
+
+  static boolean isLittle(Ledger ledger, String address) {
     Stride stride = Stride.ofListing();
     return Iterables.all(
         Iterables.concat(Iterables.transform(runsAfter(ledger, address, START), Run::deltas)),
@@ -67,7 +85,7 @@ public final class HeldTexts {
   }
 
   /** A copy, since the outboxes change between the steps. */
-  private ArrayDeque<Held> heldAfter(Ledger ledger, TextId from) {
+  private static ArrayDeque<Held> heldAfter(Ledger ledger, String address, TextId from) {
     ArrayDeque<Held> held = new ArrayDeque<>();
     for (Run run : runsAfter(ledger, address, from)) {
       run.deltas().forEach(delta -> held.add(new Held(run.id().conversation(), delta)));
@@ -92,7 +110,8 @@ public final class HeldTexts {
     return runs;
   }
 
-  private CompletableFuture<Page> gather(Services services, ArrayDeque<Held> held) {
+  private static CompletableFuture<Texts> gather(
+      Services services, String address, ArrayDeque<Held> held) {
     TextPage.Rows rows =
         taker -> {
           while (!held.isEmpty() && offer(held.getFirst(), taker)) {
@@ -100,14 +119,14 @@ public final class HeldTexts {
           }
         };
     Ledger ledger = services.ledger();
-    TextPage page = new TextPage(ledger, address, rows, text -> !isOnlyDeparture(ledger, text));
+    TextPage page =
+        new TextPage(ledger, address, rows, text -> !isOnlyDeparture(ledger, address, text));
     return services
         .calls()
         .inSteps(
             result -> {
               if (page.step()) {
-                List<Text> texts = page.texts().stream().map(HeldTexts::text).toList();
-                result.complete(new Page(texts, page.isFull() ? texts.getLast().id() : null));
+                result.complete(page.texts());
               }
             });
   }
@@ -124,21 +143,21 @@ public final class HeldTexts {
   }
 
   /** That takes effect on this domain at once, so its author is not waiting for anything. */
-  private boolean isOnlyDeparture(Ledger ledger, TextPage.Text text) {
+  private static boolean isOnlyDeparture(Ledger ledger, String address, TextPage.Text text) {
     return text.text().isEmpty()
         && Access.isLeaving(
             ledger.conversation(text.id().conversation()),
             new WriterId(address, text.id().writer()));
   }
 
-  private static Text text(TextPage.Text text) {
-    TextId id = text.id();
+  private static Text text(UnsavedText text) {
+    TextId id = UnsavedTexts.idOf(text);
     return new Text(
-        id.toString(),
+        text.getId(),
         id.conversation(),
         id.writer(),
-        text.firstNumber(),
-        text.lastNumber(),
-        text.text());
+        text.getFirst(),
+        text.getLast(),
+        text.getText());
   }
 }

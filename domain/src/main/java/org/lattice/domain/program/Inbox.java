@@ -3,10 +3,15 @@ package org.lattice.domain.program;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.PageMaker;
+import org.lattice.domain.inbox.Portion;
 import org.lattice.domain.inbox.ReadMarks;
+import org.lattice.domain.inbox.Stretch;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -31,40 +36,67 @@ public final class Inbox {
 
   /** The most recently changed first, with the status of each copy. */
   public CompletableFuture<InboxPage> list(InboxQuery query) {
+    return page(query, false);
+  }
+
+  private CompletableFuture<InboxPage> page(InboxQuery query, boolean counting) {
     return domain.call(
-        services -> list(services, query, new Freshness(domain, services, address), MOST_LISTINGS));
+        services -> {
+          if (!services.gathering().isAlone()) {
+            return new GatheredPage(services, address, query, counting).make();
+          }
+          PageMaker maker = new PageMaker(query, services.inboxes().givenPages());
+          return portion(services, query, maker.stretch(0, null), counting)
+              .thenApply(
+                  portion -> {
+                    maker.heard(0, portion.sinceIndex(), portion.partial());
+                    maker.take(List.of(portion));
+                    return maker.page();
+                  });
+        });
+  }
+
+  /** This shard's part of a page. One that is only for {@code counting} judges no copies. */
+  CompletableFuture<Portion> portion(
+      Services services, InboxQuery query, Stretch stretch, boolean counting) {
+    if (counting) {
+      return services.inboxes().list(address, query, stretch, _ -> {});
+    }
+    Freshness freshness = new Freshness(domain, services, address);
+    return judged(
+        () -> services.inboxes().list(address, query, stretch, freshness::notice),
+        freshness,
+        MOST_LISTINGS);
   }
 
   /**
    * Only a page says which hosts to ask, so it is made again if their answers have overtaken it.
    */
-  private CompletableFuture<InboxPage> list(
-      Services services, InboxQuery query, Freshness freshness, int tries) {
-    return services
-        .inboxes()
-        .list(address, query, freshness::notice)
+  private static CompletableFuture<Portion> judged(
+      Supplier<CompletableFuture<Portion>> listing, Freshness freshness, int tries) {
+    return listing
+        .get()
         .thenCompose(
             page ->
                 freshness
-                    .confirm(page.conversations().stream().map(Summary::id).toList())
+                    .confirm(page.summaries().stream().map(Summary::id).toList())
                     .thenCompose(
                         _ ->
                             tries > 1 && isOvertaken(freshness, page)
-                                ? list(services, query, freshness, tries - 1)
+                                ? judged(listing, freshness, tries - 1)
                                 : completedFuture(
                                     page.withCopies(
                                         one -> freshness.status(one.id(), one.version())))));
   }
 
-  private static boolean isOvertaken(Freshness freshness, InboxPage page) {
-    return page.conversations().stream()
+  private static boolean isOvertaken(Freshness freshness, Portion page) {
+    return page.summaries().stream()
         .anyMatch(summary -> freshness.isOvertaken(summary.id(), summary.version()));
   }
 
   public CompletableFuture<Unread> unread() {
     InboxQuery query = new InboxQuery("", null, true, "", MOST_COUNTED);
-    return domain
-        .call(services -> services.inboxes().list(address, query))
+    return page(query, true)
         .thenApply(
             page ->
                 new Unread(

@@ -2,10 +2,10 @@ package org.lattice.domain.program;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.gateway.ClientInput;
 import org.lattice.domain.gateway.ClientLink;
-import org.lattice.domain.service.DomainAccess;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
@@ -42,8 +42,8 @@ public final class LocalConnection implements ClientLink {
     this.listener = listener;
   }
 
-  void open(DomainAccess domain, String token) {
-    input = domain.connect(this);
+  void open(Function<ClientLink, ClientInput> door, String token) {
+    input = door.apply(this);
     tell(
         ClientMessage.newBuilder()
             .setHello(Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(token)));

@@ -2,15 +2,22 @@ package org.lattice.domain.program;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.TypedText;
 import org.lattice.document.WriterId;
+import org.lattice.domain.call.NotHeldException;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.GatherProto.Texts;
+import org.lattice.domain.proto.GatherProto.TextsQuestion;
+import org.lattice.domain.proto.GatherProto.UnsavedText;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.service.DomainAccess;
@@ -37,28 +44,44 @@ public final class RefusedTexts {
   }
 
   public CompletableFuture<Page> list() {
-    return domain.call(
-        services -> {
-          TextPage page =
-              new TextPage(
-                  services.ledger(),
-                  address,
-                  rows(services.ledger().store()),
-                  text -> !text.text().isEmpty());
-          return services
-              .calls()
-              .readInSteps(
-                  result -> {
-                    if (page.step()) {
-                      List<Text> texts = page.texts().stream().map(RefusedTexts::text).toList();
-                      result.complete(new Page(texts, page.isFull()));
-                    }
-                  });
-        });
+    return UnsavedTexts.list(domain, question())
+        .thenApply(
+            page ->
+                new Page(
+                    page.getTextsList().stream().map(RefusedTexts::text).toList(), page.getMore()));
   }
 
-  /** Whether the account has so little that listing it takes one step, and hardly any memory. */
-  public static boolean isLittle(Store store, String address) {
+  /** Whether the account has so little that listing it takes hardly any memory. */
+  public CompletableFuture<Boolean> isLittle() {
+    return UnsavedTexts.areLittle(domain, question());
+  }
+
+  /** The conversation that an id names, unless it is malformed. */
+  public static @Nullable String conversationOf(String id) {
+    List<String> parts = Splitter.on(':').limit(3).splitToList(id);
+    return parts.size() == 3 ? parts.get(0) + "/" + parts.get(1) : null;
+  }
+
+  private TextsQuestion question() {
+    return TextsQuestion.newBuilder().setAddress(address).build();
+  }
+
+  static CompletableFuture<Texts> here(Services services, String address) {
+    Ledger ledger = services.ledger();
+    TextPage page =
+        new TextPage(
+            ledger, address, rows(ledger.store(), address), text -> !text.text().isEmpty());
+    return services
+        .calls()
+        .readInSteps(
+            result -> {
+              if (page.step()) {
+                result.complete(page.texts());
+              }
+            });
+  }
+
+  static boolean isLittle(Store store, String address) {
     Stride stride = Stride.ofListing();
     byte[] prefix = Keys.KEPT.of(address);
     store.scan(prefix, Keys.end(prefix), (_, row) -> stride.goesOnAfter(row.length));
@@ -72,7 +95,7 @@ public final class RefusedTexts {
         services -> services.calls().read(() -> true).thenCompose(_ -> delete(services, text)));
   }
 
-  private TextPage.Rows rows(Store store) {
+  private static TextPage.Rows rows(Store store, String address) {
     byte[] prefix = Keys.KEPT.of(address);
     byte[][] next = {prefix};
     return taker ->
@@ -86,20 +109,22 @@ public final class RefusedTexts {
             });
   }
 
-  private static Text text(TextPage.Text text) {
-    KeptRow first = text.first();
+  private static Text text(UnsavedText text) {
     return new Text(
-        text.id().toString(),
-        first.getConversation(),
-        first.getReason(),
-        text.text(),
-        first.getTimeMs());
+        text.getId(),
+        UnsavedTexts.idOf(text).conversation(),
+        text.getReason(),
+        text.getText(),
+        text.getTimeMs());
   }
 
   /** Each delta leaves its outline, since the writer may have typed on. */
   private CompletableFuture<Void> delete(Services services, TextId id) {
     WriterId writer = new WriterId(address, id.writer());
     String conversation = id.conversation();
+    if (!services.ledger().holds(conversation)) {
+      throw new NotHeldException();
+    }
     boolean[] outlined = {services.ledger().refusals().isOutlined(conversation, writer)};
     List<Row> rows = new ArrayList<>();
     Stride stride = new Stride(DISCARDED_BYTES_PER_STEP);

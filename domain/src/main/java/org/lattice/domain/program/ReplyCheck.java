@@ -1,12 +1,20 @@
 package org.lattice.domain.program;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
+import org.lattice.domain.gather.Questions;
+import org.lattice.domain.proto.GatherProto.ParentAnswer;
+import org.lattice.domain.proto.GatherProto.ParentQuestion;
+import org.lattice.domain.service.DomainAccess;
 
 /**
  * What a write to a private reply needs of the parent.
@@ -40,8 +48,73 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
         : new ReplyCheck(parent, namesParent, joining);
   }
 
+  /** Fails with a denial, once no history that is on its way could change that. */
+  CompletableFuture<Boolean> confirm(DomainAccess domain, String address) {
+    return domain.call(
+        services ->
+            services.ledger().holds(parent)
+                ? here(domain, address, true)
+                : services
+                    .gathering()
+                    .askHolder(parent, Questions.PARENT, question(address))
+                    .thenApply(
+                        answer -> {
+                          if (!answer.getDenial().isEmpty()) {
+                            throw new DeniedException(Refusal.FORBIDDEN, answer.getDenial());
+                          }
+                          return true;
+                        }));
+  }
+
+  /** At the parent's shard. */
+  static CompletableFuture<ParentAnswer> answer(DomainAccess domain, ParentQuestion question) {
+    return new ReplyCheck(question.getParent(), question.getMustRead(), question.getPeopleList())
+        .here(domain, question.getAddress(), question.getSure())
+        .handle(
+            (_, failure) -> {
+              if (failure == null) {
+                return ParentAnswer.getDefaultInstance();
+              }
+              Throwable cause = Absence.cause(failure);
+              if (!isDenial(cause)) {
+                throw new CompletionException(cause);
+              }
+              return ParentAnswer.newBuilder()
+                  .setDenial(String.valueOf(cause.getMessage()))
+                  .build();
+            });
+  }
+
+  private ParentQuestion question(String address) {
+    return ParentQuestion.newBuilder()
+        .setParent(parent)
+        .setAddress(address)
+        .addAllPeople(joining)
+        .setMustRead(namesParent)
+        .setSure(true)
+        .build();
+  }
+
+  private CompletableFuture<Boolean> here(DomainAccess domain, String address, boolean sure) {
+    return new Absence(domain, address, parent)
+        .confirm(
+            cause -> sure && isDenial(cause),
+            () ->
+                new Reads(domain, address)
+                    .startUnchecked(
+                        parent,
+                        (services, document) -> {
+                          run(document, Reads.admits(services, document, address));
+                          return completedFuture(true);
+                        }));
+  }
+
+  private static boolean isDenial(Throwable cause) {
+    return DeniedException.hasCode(cause, Refusal.FORBIDDEN);
+  }
+
   /** A caller who cannot read the parent learns nothing of it. */
-  void run(Conversation parentDocument, boolean callerReadsIt) {
+  private void run(Conversation parentDocument, boolean callerReadsIt) {
     if (!callerReadsIt) {
       if (namesParent) {
         throw new DeniedException(

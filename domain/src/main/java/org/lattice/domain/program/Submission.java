@@ -41,7 +41,7 @@ final class Submission implements LocalConnection.Listener {
   CompletableFuture<Outcome> submit(
       DomainAccess domain, String token, String conversation, Delta delta) {
     deadline.after(GIVE_UP_NANOS);
-    connection.open(domain, token);
+    connection.open(domain::connect, token);
     connection.tell(
         ClientMessage.newBuilder()
             .setSubmit(Submit.newBuilder().setConversation(conversation).setDelta(delta.bytes())));

@@ -11,6 +11,8 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.GatherProto.Texts;
+import org.lattice.domain.proto.GatherProto.UnsavedText;
 import org.lattice.domain.proto.LedgerProto.KeptRow;
 
 /**
@@ -86,13 +88,25 @@ final class TextPage {
     return true;
   }
 
-  List<Text> texts() {
-    return texts;
+  /** With {@code more} if some text was left for another page. */
+  Texts texts() {
+    Texts.Builder page = Texts.newBuilder().setMore(full);
+    for (Text text : texts) {
+      page.addTexts(
+          UnsavedText.newBuilder()
+              .setId(text.id().toString())
+              .setText(text.text())
+              .setReason(text.first().getReason())
+              .setTimeMs(text.first().getTimeMs())
+              .setFirst(text.firstNumber())
+              .setLast(text.lastNumber()));
+    }
+    return page.build();
   }
 
-  /** Whether some text was left for another page. */
-  boolean isFull() {
-    return full;
+  /** Whether a page takes no further writer. */
+  static boolean isFull(int texts, long characters) {
+    return texts == MOST_TEXTS || Integer.BYTES * characters > PAGE_BYTES;
   }
 
   /** Returns false if the page has no room for the row, or the row must wait. */
@@ -101,7 +115,7 @@ final class TextPage {
         || first.getWriter() != row.getWriter()
         || !first.getConversation().equals(row.getConversation())) {
       endText(TextId.WHOLE);
-      full = texts.size() == MOST_TEXTS || weight() > PAGE_BYTES;
+      full = isFull(texts.size(), characters);
     } else if (weight() > PAGE_BYTES) {
       if (texts.isEmpty() && lastNumber >= firstNumber) {
         endText(lastNumber);

@@ -344,21 +344,8 @@ public final class Write {
               document.version() == 0 || Reads.admits(services, document, caller.address());
           ReplyCheck check =
               writes && !isRepeat(services, document) ? ReplyCheck.of(document, ops) : null;
-          return check == null ? completedFuture(true) : checkParent(check);
+          return check == null ? completedFuture(true) : check.confirm(domain, caller.address());
         });
-  }
-
-  private CompletableFuture<Boolean> checkParent(ReplyCheck check) {
-    return new Absence(domain, caller.address(), check.parent())
-        .confirm(
-            cause -> DeniedException.hasCode(cause, Refusal.FORBIDDEN),
-            () ->
-                withDocument(
-                    check.parent(),
-                    (services, parent) -> {
-                      check.run(parent, Reads.admits(services, parent, caller.address()));
-                      return completedFuture(true);
-                    }));
   }
 
   private boolean isRepeat(Services services, Conversation document) {

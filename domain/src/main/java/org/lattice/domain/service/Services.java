@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.current.Copies;
 import org.lattice.domain.gateway.Balance;
+import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
@@ -28,6 +29,7 @@ import org.lattice.domain.shard.ShardCalls;
 import org.lattice.domain.split.ShardFork;
 import org.lattice.domain.split.ShardParts;
 import org.lattice.domain.split.SharedAccounts;
+import org.lattice.domain.split.SharedRecency;
 import org.lattice.domain.split.Splitter;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
@@ -55,6 +57,8 @@ public final class Services {
   private final ShardCalls shardCalls;
   private final Splitter splitter;
   private final SharedAccounts sharedAccounts;
+  private final SharedRecency sharedRecency;
+  private final Gathering gathering;
 
   public Services(Settings settings, Environment environment, Doors doors, Balance balance) {
     this.environment = environment;
@@ -77,6 +81,8 @@ public final class Services {
         new ShardParts(scope, ledger, leadership, calls, shardCalls, this::outlastEarlierLeaders);
     splitter = new Splitter(settings, environment.neighbours(), beside);
     sharedAccounts = SharedAccounts.of(beside, splitter);
+    sharedRecency = new SharedRecency(beside, environment.neighbours());
+    gathering = new Gathering(scope, ledger, calls, shardCalls, environment.neighbours());
     copies = new Copies(scope, ledger, leadership, calls);
     SessionParts parts =
         new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
@@ -88,6 +94,7 @@ public final class Services {
             calls,
             ledger,
             leadership::send,
+            gathering,
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
     sessions = new Sessions(settings, parts, doors, sharedAccounts, views, inboxes);
     rewinds = new Rewinds(scope, ledger, calls);
@@ -156,6 +163,10 @@ public final class Services {
     return sharedAccounts;
   }
 
+  public Gathering gathering() {
+    return gathering;
+  }
+
   public ShardCalls shardCalls() {
     return shardCalls;
   }
@@ -220,6 +231,7 @@ public final class Services {
     }
     splitter.setLeading(status.leading());
     sharedAccounts.setLeading(status.leading());
+    sharedRecency.setLeading(status.leading());
     standings.setLeading(status.leading());
     sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());

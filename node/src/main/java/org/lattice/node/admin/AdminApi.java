@@ -27,13 +27,13 @@ public final class AdminApi {
       throws IOException {
     Worker worker = new Worker(node.loop(), "admin", MOST_WAITING_JOBS);
     var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
-    var conversations = new ConversationCalls(node.loop(), node.domain(), worker);
+    var conversations = new ConversationCalls(node.shards(), worker);
     var control = new ControlCalls(node);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
     var secret = new SecretFile(node.config().paths().adminSecret());
     new AdminApi(router, new Guard(node.loop(), List.of(secret)))
-        .add("GET", "/admin/status", _ -> Response.json(NodeStatus.of(node, problems)).now())
+        .add("GET", "/admin/status", _ -> problems.status().thenApply(Response::json))
         .add("GET", "/admin/accounts", accounts::list, "after", "limit")
         .add("POST", "/admin/accounts", accounts::put, "keep_tokens", "new_tokens")
         .add("POST", "/admin/ended-tokens", accounts::endInvalidTokens)

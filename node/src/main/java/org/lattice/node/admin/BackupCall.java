@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.service.Services;
 import org.lattice.node.BackupFile;
 import org.lattice.node.http.BlockingBody;
 import org.lattice.node.http.HttpException;
@@ -34,11 +35,13 @@ final class BackupCall implements Router.Handler {
 
   @Override
   public CompletableFuture<Response> handle(Request request) {
+    refuseIfSplit();
     return node.domain()
         .operator()
         .flush()
         .thenApply(
             _ -> {
+              refuseIfSplit();
               if (!canStart()) {
                 throw HttpException.unavailable("This node is busy with a backup, or not serving.");
               }
@@ -47,8 +50,22 @@ final class BackupCall implements Router.Handler {
             });
   }
 
+  /** The root's store alone would pass for the domain, without the other shards' conversations. */
+  private void refuseIfSplit() {
+    if (isSplit()) {
+      throw HttpException.conflict(
+          "This domain has split into several shards, and this release can back up only a domain of one.");
+    }
+  }
+
+  /** The root gives its keys away before the map says so. */
+  private boolean isSplit() {
+    Services services = node.domain().services();
+    return services != null && !services.gathering().isAlone();
+  }
+
   private boolean canStart() {
-    return !running && node.log().status().serving();
+    return !running && !isSplit() && node.log().status().serving();
   }
 
   /** Some turns after the answer's head was decided. */

@@ -3,10 +3,12 @@ package org.lattice.node.admin;
 import static java.util.stream.Collectors.joining;
 
 import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.Domain;
 import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
+import org.lattice.node.shards.ShardLoops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +23,7 @@ final class ControlCalls {
   }
 
   CompletableFuture<Response> stepDown() {
-    node.log().stepDown();
+    node.shards().copies().forEach(copy -> copy.loop().execute(copy.log()::stepDown));
     return done("asked this node to step down").now();
   }
 
@@ -58,7 +60,11 @@ final class ControlCalls {
 
   CompletableFuture<Response> resume(Request request) {
     String id = request.query("conversation");
-    return node.domain()
+    return new ShardLoops(node.shards()).holding(id, copy -> resume(copy.domain(), id));
+  }
+
+  private static CompletableFuture<Response> resume(Domain domain, String id) {
+    return domain
         .inspector()
         .isStopped(id)
         .thenCompose(
@@ -66,7 +72,7 @@ final class ControlCalls {
               if (!stopped) {
                 throw HttpException.conflict("That is not one of the stopped conversations.");
               }
-              return node.domain().operator().resume(id);
+              return domain.operator().resume(id);
             })
         .thenApply(_ -> done("resumed " + id));
   }

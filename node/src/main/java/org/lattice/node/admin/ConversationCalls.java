@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Shards;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.program.Reads;
@@ -21,6 +22,7 @@ import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
+import org.lattice.node.shards.ShardLoops;
 import org.lattice.platform.Loop;
 
 /** The admin API's calls that read conversations. */
@@ -29,24 +31,32 @@ final class ConversationCalls {
   private static final long ANSWER_BYTES = 2 << 20;
 
   private final Loop loop;
-  private final Domain domain;
-  private final Inspector inspector;
+  private final ShardLoops loops;
   private final Worker worker;
 
-  ConversationCalls(Loop loop, Domain domain, Worker worker) {
+  ConversationCalls(Shards shards, Worker worker) {
     this.worker = worker;
-    this.loop = loop;
-    this.domain = domain;
-    this.inspector = domain.inspector();
+    this.loop = shards.root().loop();
+    this.loops = new ShardLoops(shards);
   }
 
   CompletableFuture<Response> page(Request request) {
     int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH);
-    return inspector.heads(request.query("after", ""), limit).thenCompose(worker::json);
+    return loops
+        .shards()
+        .root()
+        .domain()
+        .inspector()
+        .heads(request.query("after", ""), limit)
+        .thenCompose(worker::json);
   }
 
   CompletableFuture<Response> heads(Request request) {
-    return Batches.answer(Batches.read(request, String[].class), 128, inspector::head, _ -> false)
+    return Batches.answer(
+            Batches.read(request, String[].class),
+            128,
+            id -> ask(id, inspector -> inspector.head(id)),
+            _ -> false)
         .thenCompose(worker::json);
   }
 
@@ -81,28 +91,34 @@ final class ConversationCalls {
 
   CompletableFuture<Response> export(Request request) {
     String id = request.query("conversation");
+    return loops.holding(id, copy -> export(copy, id));
+  }
+
+  private static CompletableFuture<Response> export(Shards.Copy copy, String id) {
+    Inspector inspector = copy.domain().inspector();
     return inspector
         .head(id)
-        .thenCompose(_ -> state(id))
+        .thenCompose(_ -> state(copy.domain(), id))
         .thenCompose(
             state ->
-                HistoryExport.respond(inspector, id)
+                HistoryExport.respond(id, copy.loop(), after -> inspector.export(id, after))
                     .thenApply(response -> response.header("Lattice-Status", state)));
   }
 
   /** Of the copy, once it is as fresh as a participant's read would make it. */
-  private CompletableFuture<String> state(String id) {
-    ConversationCopy copy = services().ledger().conversation(id);
+  private static CompletableFuture<String> state(Domain domain, String id) {
+    ConversationCopy copy = services(domain).ledger().conversation(id);
     CompletableFuture<Void> fresh =
         copy.hosted() || copy.locals().isEmpty() || !domain.logStatus().serving()
             ? CompletableFuture.completedFuture(null)
             : new Reads(domain, copy.locals().iterator().next()).prepare(id);
     return fresh
-        .thenApply(_ -> services().copies().status(services().ledger().conversation(id)))
+        .thenApply(
+            _ -> services(domain).copies().status(services(domain).ledger().conversation(id)))
         .thenApply(status -> Ascii.toLowerCase(status.getState().name()));
   }
 
-  private Services services() {
+  private static Services services(Domain domain) {
     Services services = domain.services();
     if (services == null) {
       throw HttpException.unavailable("the node is repairing itself");
@@ -110,9 +126,13 @@ final class ConversationCalls {
     return services;
   }
 
+  private <T> CompletableFuture<T> ask(
+      String id, Function<Inspector, CompletableFuture<T>> question) {
+    return loops.holding(id, copy -> question.apply(copy.domain().inspector()));
+  }
+
   private <T> CompletableFuture<T> aside(String id, Function<FrozenConversation, T> reader) {
-    return inspector
-        .read(id, Conversation::freeze)
+    return ask(id, inspector -> inspector.read(id, Conversation::freeze))
         .thenCompose(at -> worker.run(() -> reader.apply(at)));
   }
 
@@ -120,8 +140,10 @@ final class ConversationCalls {
     if (range.limit() < 1) {
       throw HttpException.badRequest("A range's limit must be at least 1.");
     }
-    return inspector
-        .history(range.conversation(), range.afterVersion(), range.limit())
+    return ask(
+            range.conversation(),
+            inspector ->
+                inspector.history(range.conversation(), range.afterVersion(), range.limit()))
         .thenApply(
             versions ->
                 new History(

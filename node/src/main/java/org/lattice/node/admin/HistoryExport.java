@@ -10,6 +10,7 @@ import org.lattice.domain.admin.Inspector;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.export.ExportPages;
 
 /** Streams a conversation's signed history in the format of export.proto. */
@@ -32,12 +33,8 @@ public final class HistoryExport {
     this.out = out;
   }
 
-  /** For an operator, who may see every conversation. */
-  public static CompletableFuture<Response> respond(Inspector inspector, String conversation) {
-    return respond(conversation, version -> inspector.export(conversation, version));
-  }
-
-  public static CompletableFuture<Response> respond(String conversation, Pages pages) {
+  /** The pages are read on this loop. */
+  public static CompletableFuture<Response> respond(String conversation, Loop loop, Pages pages) {
     return pages
         .after(0)
         .thenApply(
@@ -47,6 +44,7 @@ public final class HistoryExport {
               }
               return Response.stream(
                   "application/x-protobuf",
+                  loop,
                   out -> new HistoryExport(pages, conversation, out).start(first));
             });
   }

@@ -2,6 +2,7 @@ package org.lattice.node.admin;
 
 import java.util.List;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Shards;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.node.NodeConfig;
@@ -16,9 +17,18 @@ public record Machinery(
     NodeConfig config,
     Loop loop,
     List<NettyLoop> socketLoops,
-    Domain domain,
-    Replica log,
+    Shards shards,
     TcpSiblings siblings,
     List<RelayClient> relays,
     Traffic traffic,
-    NodeKeys keys) {}
+    NodeKeys keys) {
+  /** The root's. */
+  Domain domain() {
+    return shards.root().domain();
+  }
+
+  /** The root's. */
+  Replica log() {
+    return shards.root().log();
+  }
+}

@@ -1,5 +1,7 @@
 package org.lattice.node.admin;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import java.io.File;
@@ -12,7 +14,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.Shards;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.monitor.MetricsPage;
 import org.lattice.node.http.Request;
@@ -20,6 +24,7 @@ import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
 import org.lattice.node.http.Traffic;
 import org.lattice.node.http.Worker;
+import org.lattice.node.shards.ShardLoops;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Meters;
 
@@ -29,6 +34,13 @@ final class Metrics implements Router.Handler {
   private final Problems problems;
   private final Worker worker;
   private final long startNanos;
+
+  /** What a shard's thread has done. The meters are a copy. */
+  private record Work(int shard, long busyNanos, Meters meters) {
+    static Work none(int shard) {
+      return new Work(shard, 0, new Meters(System::nanoTime));
+    }
+  }
 
   Metrics(Machinery node, Problems problems) {
     this.problems = problems;
@@ -40,18 +52,37 @@ final class Metrics implements Router.Handler {
   @Override
   public CompletableFuture<Response> handle(Request request) {
     request.allowQuery(List.of());
+    return problems
+        .status()
+        .thenCompose(
+            status ->
+                new ShardLoops(node.shards())
+                    .each(this::workOf, (shard, _) -> Work.none(shard))
+                    .thenCompose(work -> respond(status, work)));
+  }
+
+  /** Shards that share the root's thread are counted with the root. */
+  private Work workOf(Shards.Copy copy) {
+    Loop loop = copy.loop();
+    return copy.shard() != ShardMap.ROOT && loop.equals(node.loop())
+        ? Work.none(copy.shard())
+        : new Work(
+            copy.shard(), loop.busyNanos(), new Meters(loop::nanos).add(loop.meters(), _ -> true));
+  }
+
+  private CompletableFuture<Response> respond(NodeStatus status, List<Work> work) {
     MetricsPage page = new MetricsPage();
-    NodeStatus status = NodeStatus.of(node, problems);
     addDomain(page, status);
+    addShards(page, status.shards(), work);
     addLoop(page, node.loop());
-    Meters meters = new Meters(System::nanoTime).add(node.loop().meters(), _ -> true);
     addRelays(page, status.relays());
     addPeers(page, status.peers());
     addTraffic(page, node.traffic());
     return worker.run(
         () -> {
-          addSocketLoops(meters);
-          page.addFormatted(MeterText.of(meters));
+          addSocketLoops(work.getFirst().meters());
+          page.addFormatted(
+              MeterText.of(work.stream().collect(toImmutableMap(Work::shard, Work::meters))));
           addProcess(page);
           return Response.bytes(MetricsPage.CONTENT_TYPE, page.toBytes());
         });
@@ -88,6 +119,25 @@ final class Metrics implements Router.Handler {
         "An edit's longest wait, in the last 15 to 30 s.",
         "host",
         status.saveWaitSeconds());
+  }
+
+  private static void addShards(MetricsPage page, List<NodeStatus.Shard> shards, List<Work> work) {
+    var byShard = page.by("shard", shards, shard -> Integer.toString(shard.shard()));
+    byShard.add("lattice_shard_serving", "1 if this copy serves.", s -> s.serving() ? 1 : 0);
+    byShard.add("lattice_shard_leading", "1 if this copy leads.", s -> s.leading() ? 1 : 0);
+    byShard.add("lattice_shard_term", "Rises with each election.", NodeStatus.Shard::term);
+    byShard.add(
+        "lattice_shard_applied_index", "The last entry applied.", s -> s.log().appliedIndex());
+    byShard.add("lattice_shard_log_bytes", "Its log on disk.", s -> s.log().logBytes());
+    byShard.add(
+        "lattice_shard_versions_total",
+        "Edits added to its histories.",
+        s -> s.counters().entries());
+    page.by("shard", work, shard -> Integer.toString(shard.shard()))
+        .add(
+            "lattice_shard_busy_seconds_total",
+            "How long its thread had work.",
+            s -> s.busyNanos() / 1e9);
   }
 
   private void addLoop(MetricsPage page, Loop loop) {

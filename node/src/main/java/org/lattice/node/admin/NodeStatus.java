@@ -1,6 +1,7 @@
 package org.lattice.node.admin;
 
 import static java.util.Objects.requireNonNullElse;
+import static org.lattice.node.admin.ShardReport.join;
 
 import java.util.List;
 import java.util.Map;
@@ -10,11 +11,14 @@ import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.monitor.Problem;
 import org.lattice.node.Release;
+import org.lattice.node.shards.ShardLoops;
 import org.lattice.relay.RelayClient;
 import org.lattice.replication.Replica;
+import org.lattice.replication.ReplicatedLog;
 
 /**
- * One node's view of its domain. Only the leader knows the peers.
+ * One node's view of its domain. Only the leader knows the peers. The term, the leader and the log
+ * are the root shard's, and all else covers every shard.
  *
  * @param release null from a node of 0.3.0 or before
  * @param upgrading whether the domain still writes an earlier release's formats
@@ -26,6 +30,7 @@ import org.lattice.replication.Replica;
  * @param unreported the peers that a recovery from backup still waits for
  * @param untrusted some of the domains that were invited, but have no trusted root
  * @param split the conversations of which this node holds another history than the leader's
+ * @param shards this node's copies, by number
  */
 public record NodeStatus(
     String domain,
@@ -48,7 +53,8 @@ public record NodeStatus(
     List<Inspector.Stopped> stopped,
     List<String> unreported,
     List<String> untrusted,
-    List<String> split) {
+    List<String> split,
+    List<Shard> shards) {
 
   /**
    * One of the node's relays.
@@ -57,36 +63,66 @@ public record NodeStatus(
    */
   public record Relay(String address, boolean connected, long peers) {}
 
-  /** Release 0.2.0 sends no {@code split}, and 0.3.0 no {@code relays}. */
+  /** One copy of a shard. */
+  public record Shard(
+      int shard,
+      long term,
+      int leader,
+      boolean leading,
+      boolean serving,
+      String state,
+      Inspector.Counters counters,
+      Replica.Figures log) {
+    static Shard of(ShardReport report) {
+      ReplicatedLog.Status log = report.status().log();
+      return new Shard(
+          report.shard(),
+          log.term(),
+          log.leader(),
+          log.leading(),
+          log.serving(),
+          log.state(),
+          report.status().counters(),
+          report.log());
+    }
+  }
+
+  /** Release 0.2.0 sends no {@code split}, and 0.3.0 no {@code relays} or {@code shards}. */
   public NodeStatus {
     relays = requireNonNullElse(relays, List.of());
     split = requireNonNullElse(split, List.of());
+    shards = requireNonNullElse(shards, List.of());
   }
 
-  static NodeStatus of(Machinery node, Problems problems) {
-    Inspector.Status status = node.domain().inspector().status();
+  static NodeStatus of(Machinery node, List<ShardReport> reports, Problems problems) {
+    List<Shard> shards = reports.stream().map(Shard::of).toList();
+    List<PeerStatus> peers = join(reports, report -> report.status().peers());
+    Shard root = shards.getFirst();
+    ReplicatedLog.Status whole =
+        ShardLoops.together(reports.stream().map(report -> report.status().log()).toList());
     return new NodeStatus(
         node.config().domain(),
         node.config().index(),
         Release.NUMBER,
-        status.upgrading(),
-        status.log().term(),
-        status.log().leader(),
-        status.log().leading(),
-        status.log().serving(),
+        reports.getFirst().status().upgrading(),
+        root.term(),
+        root.leader(),
+        root.leading(),
+        whole.serving(),
         node.relays().stream().anyMatch(RelayClient::isConnected),
-        relays(node.relays(), status.peers()),
-        status.log().state(),
-        problems.in(status).stream().map(Problem::text).toList(),
-        problems.saveWaitSeconds(),
+        relays(node.relays(), peers),
+        whole.state(),
+        problems.in(reports).stream().map(Problem::text).toList(),
+        problems.saveWaitSeconds(reports),
         node.keys().sharedDigest(),
-        status.counters(),
-        node.log().figures(),
-        status.peers(),
-        status.stopped(),
-        status.unreported(),
-        status.untrusted(),
-        node.domain().divergedConversations());
+        shards.stream().map(Shard::counters).reduce(NodeStatus::add).orElseThrow(),
+        root.log(),
+        peers,
+        join(reports, report -> report.status().stopped()),
+        join(reports, report -> report.status().unreported()),
+        join(reports, report -> report.status().untrusted()),
+        join(reports, ShardReport::diverged),
+        shards);
   }
 
   private static List<Relay> relays(List<RelayClient> clients, List<PeerStatus> peers) {
@@ -98,5 +134,15 @@ public record NodeStatus(
                     clients.get(i).isConnected(),
                     peers.stream().filter(peer -> peer.relays().contains(i)).count()))
         .toList();
+  }
+
+  /** Every client signs in at the root, so only that counts them. */
+  private static Inspector.Counters add(Inspector.Counters root, Inspector.Counters other) {
+    return new Inspector.Counters(
+        root.appliedIndex(),
+        root.entries() + other.entries(),
+        root.clients(),
+        root.openConversations() + other.openConversations(),
+        root.outboxBytes() + other.outboxBytes());
   }
 }

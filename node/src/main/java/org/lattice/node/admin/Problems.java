@@ -6,12 +6,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
-import org.lattice.domain.account.Doubts;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.admin.Inspector;
-import org.lattice.domain.admin.SaveWaits;
 import org.lattice.domain.lead.PeerStatus;
-import org.lattice.domain.service.Services;
 import org.lattice.network.monitor.Problem;
 import org.lattice.network.monitor.ProblemLog;
 import org.lattice.protocol.Protocols;
@@ -24,15 +24,15 @@ final class Problems {
   /** Longer than an election, or than repairing a burst of loss. */
   private static final double SLOW_SAVE_SECONDS = 5;
 
-  private static final int MOST_NAMED = 10;
+  static final int MOST_NAMED = 10;
 
   private final Machinery node;
-  private final SaveWaits waits;
+  private final ShardReports reports;
   private final ProblemLog log = new ProblemLog();
 
   Problems(Machinery node) {
     this.node = node;
-    this.waits = new SaveWaits(node.loop().nanos());
+    this.reports = new ShardReports(node.shards());
   }
 
   /** Keeps looking, on the loop, so that the log has a problem even if nobody asks. */
@@ -42,46 +42,40 @@ final class Problems {
         .schedule(
             LOOK_NANOS,
             () -> {
-              measureWaits(dueNanos);
-              log.update(in(node.domain().inspector().status()));
+              var _ = reports.look(dueNanos).thenAccept(all -> log.update(in(all)));
               watch();
             });
   }
 
-  private void measureWaits(long dueNanos) {
-    Services services = node.domain().services();
-    if (services != null) {
-      long now = node.loop().nanos();
-      waits.look(services.ledger(), now);
-      services.sessions().eachWait(waits::note);
-      // While the loop was held up, edits waited unseen in their sockets.
-      waits.note(node.config().domain(), Math.max(0, now - dueNanos));
-    }
+  CompletableFuture<NodeStatus> status() {
+    return reports.gather().thenApply(all -> NodeStatus.of(node, all, this));
   }
 
   /** By host. Edits for one that is not welcome wait because the operator chose so. */
-  SortedMap<String, Double> saveWaitSeconds() {
-    SortedMap<String, Double> seconds = waits.longestSeconds();
-    seconds.putIfAbsent(node.config().domain(), 0.0);
+  SortedMap<String, Double> saveWaitSeconds(List<ShardReport> shards) {
+    SortedMap<String, Double> seconds = new TreeMap<>(Map.of(node.config().domain(), 0.0));
+    for (ShardReport shard : shards) {
+      shard.saveWaitSeconds().forEach((host, wait) -> seconds.merge(host, wait, Math::max));
+    }
     seconds.keySet().removeIf(host -> !node.keys().welcomes(host));
     return seconds;
   }
 
-  List<Problem> in(Inspector.Status status) {
+  List<Problem> in(List<ShardReport> shards) {
     List<Problem> problems = new ArrayList<>();
     addConnections(problems);
-    List<String> diverged = node.domain().divergedConversations();
+    List<String> diverged = ShardReport.join(shards, ShardReport::diverged);
     if (!diverged.isEmpty()) {
       problems.add(
           new Problem(
               "this node serves nobody, as it holds other histories than the leader's",
               some(diverged)));
     }
-    if (node.domain().hasOtherKeysThanLeader()) {
+    if (shards.stream().anyMatch(ShardReport::hasOtherKeysThanLeader)) {
       problems.add(new Problem("this node and the leader hold different keys or trust files", ""));
     }
     problems.addAll(node.keys().problems(Instant.now()));
-    saveWaitSeconds()
+    saveWaitSeconds(shards)
         .forEach(
             (host, seconds) -> {
               if (seconds >= SLOW_SAVE_SECONDS) {
@@ -91,9 +85,7 @@ final class Problems {
                         String.format(Locale.ROOT, "an edit has waited %.0f s", seconds)));
               }
             });
-    if (status.log().leading()) {
-      addDomain(problems, status);
-    }
+    addDomain(problems, shards.stream().filter(shard -> shard.status().log().leading()).toList());
     return problems;
   }
 
@@ -112,28 +104,28 @@ final class Problems {
     }
   }
 
-  /** Only the leader reports these, so that each is reported once. */
-  private void addDomain(List<Problem> problems, Inspector.Status status) {
-    if (!status.unreported().isEmpty()) {
+  /** Only a shard's leader reports these, so that each is reported once. */
+  private void addDomain(List<Problem> problems, List<ShardReport> led) {
+    List<String> unreported = ShardReport.join(led, shard -> shard.status().unreported());
+    if (!unreported.isEmpty()) {
       problems.add(
           new Problem(
               "the restore waits for other domains, and our conversations take no edits",
-              some(status.unreported())));
+              some(unreported)));
     }
-    Services services = node.domain().services();
-    List<Doubts.Doubt> doubts =
-        services == null ? List.of() : Doubts.list(services.ledger().store(), "", MOST_NAMED + 1);
+    List<String> doubts = ShardReport.join(led, ShardReport::doubts);
     if (!doubts.isEmpty()) {
       problems.add(
           new Problem(
               "a restore has locked accounts or left roles in doubt (lattice accounts doubts)",
-              some(doubts.stream().map(Doubts.Doubt::subject).toList())));
+              some(doubts)));
     }
-    if (!status.stopped().isEmpty()) {
-      var ids = status.stopped().stream().map(Inspector.Stopped::conversation).toList();
+    List<Inspector.Stopped> stopped = ShardReport.join(led, shard -> shard.status().stopped());
+    if (!stopped.isEmpty()) {
+      var ids = stopped.stream().map(Inspector.Stopped::conversation).toList();
       problems.add(new Problem("conversations are stopped", some(ids)));
     }
-    for (PeerStatus peer : status.peers()) {
+    for (PeerStatus peer : ShardReport.join(led, shard -> shard.status().peers())) {
       if (node.keys().welcomes(peer.domain())) {
         addPeer(problems, peer);
       }

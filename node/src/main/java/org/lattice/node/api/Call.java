@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -7,32 +9,53 @@ import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Shards;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
-import org.lattice.domain.schedule.BackgroundWork;
-import org.lattice.domain.text.Spellings;
+import org.lattice.domain.service.Services;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
-import org.lattice.node.session.SignIn;
+import org.lattice.node.session.Bearers;
 import org.lattice.platform.Loop;
 
 /** A request, the account whose token it bears, and its place in the queue. */
-record Call(Server server, Request request, Accounts.Account account, CallQueue.Ticket ticket) {
-  /** What every call may use. */
+record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ticket ticket) {
+  /** What every call at one shard may use, on its loop. */
   record Server(
       Loop loop,
       Domain domain,
-      SignIn signIn,
+      Bearers bearers,
       Worker renderer,
-      Worker streamRenderer,
-      BackgroundWork streams,
-      CallQueue queue) {}
+      EventStream.Desk streams,
+      EventStream.Inboxes inboxes,
+      CallQueue queue) {
+    private static final int MOST_WAITING_TO_RENDER = 64;
 
-  static Call of(Server server, Request request, Accounts.Account account, boolean reads) {
+    static Server of(Shards.Copy copy, Bearers bearers, EventStream.Inboxes inboxes) {
+      Loop loop = copy.loop();
+      return new Server(
+          loop,
+          copy.domain(),
+          bearers,
+          new Worker(loop, "render", MOST_WAITING_TO_RENDER),
+          EventStream.Desk.on(loop),
+          inboxes,
+          new CallQueue(loop, copy.domain().settings().budget()));
+    }
+  }
+
+  static Call of(Server server, Errand errand, Accounts.Account account) {
     return new Call(
-        server, request, account, server.queue().new Ticket(address(server, account), reads));
+        server,
+        errand,
+        account,
+        server.queue().new Ticket(address(server, account), errand.route().reads()));
+  }
+
+  Request request() {
+    return errand.request();
   }
 
   Domain domain() {
@@ -47,13 +70,19 @@ record Call(Server server, Request request, Accounts.Account account, CallQueue.
     return account.name() + "@" + server.domain().settings().domain();
   }
 
+  /** Whether it is about the account, in a domain of several shards. */
+  boolean gathers() {
+    Services services = domain().services();
+    return errand.conversation() == null && services != null && !services.gathering().isAlone();
+  }
+
   Reads reads() {
     return new Reads(domain(), address());
   }
 
   /** The one in the path. */
   String conversation() {
-    String id = Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
+    String id = requireNonNull(errand.conversation());
     if (!Names.isConversation(id)) {
       throw HttpException.badRequest("A conversation's id is host-domain/name.");
     }
@@ -62,7 +91,7 @@ record Call(Server server, Request request, Accounts.Account account, CallQueue.
 
   /** The one in the path. */
   long message() {
-    Long id = Longs.tryParse(request.parameter("id"));
+    Long id = Longs.tryParse(request().parameter("id"));
     if (id == null || id < 1 || id > Limits.MAX_INTEGER) {
       throw HttpException.badRequest("A message's id is a number from 1 to 2^53 - 1.");
     }
@@ -71,7 +100,7 @@ record Call(Server server, Request request, Accounts.Account account, CallQueue.
 
   /** A version in the query. */
   OptionalLong version(String name) {
-    long version = request.number(name, 0, Limits.VERSIONS, -1);
+    long version = request().number(name, 0, Limits.VERSIONS, -1);
     return version < 0 ? OptionalLong.empty() : OptionalLong.of(version);
   }
 

@@ -1,14 +1,13 @@
 package org.lattice.node.api;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.program.HeldTexts;
-import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.service.Services;
-import org.lattice.domain.text.Spellings;
 import org.lattice.node.api.CallQueue.Cost;
 import org.lattice.node.http.Request;
 
@@ -31,6 +30,9 @@ final class Costs {
 
   /** A page of held or refused text, as it is gathered and as text. */
   private static final int TEXTS_BYTES = 24 << 20;
+
+  /** What each other shard's portion of a page of an inbox takes here. */
+  private static final int PORTION_BYTES = 64 << 10;
 
   private Costs() {}
 
@@ -68,23 +70,25 @@ final class Costs {
     }
     return switch (route.path()) {
       case "/v1/conversations", "/v1/unread" ->
-          new Cost(services.inboxes().listingBytes(call.address()), 0, true);
-      case "/v1/held" -> ofTexts(HeldTexts.isLittle(services.ledger(), call.address()));
-      case "/v1/refused" ->
-          ofTexts(RefusedTexts.isLittle(services.ledger().store(), call.address()));
+          new Cost(
+              services.inboxes().listingBytes(call.address())
+                  + PORTION_BYTES * (services.gathering().shards().size() - 1L),
+              0,
+              true);
       case "/v1/tokens" -> new Cost(READ_BYTES, 0);
       default -> NOTHING;
     };
   }
 
-  private static Cost ofTexts(boolean little) {
+  /** What a page of held or refused text needs. */
+  static Cost ofTexts(boolean little) {
     return little ? new Cost(READ_BYTES, 0) : new Cost(TEXTS_BYTES, 0, true);
   }
 
   private static Cost ofConversation(Call call, UserApi.Route route) {
     Request request = call.request();
     Services services = call.domain().services();
-    String id = Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
+    String id = requireNonNull(call.errand().conversation());
     if (services == null || !Names.isConversation(id)) {
       return route.reads() ? NOTHING : new Cost(writeBytes(request), 0);
     }

@@ -4,14 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.gateway.ClientInput;
+import org.lattice.domain.gateway.ClientLink;
+import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.EventId;
 import org.lattice.domain.program.EventSubscription;
 import org.lattice.domain.program.LocalConnection;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
+import org.lattice.node.http.Worker;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -31,9 +39,9 @@ final class EventStream implements LocalConnection.Listener {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   private final ResponseStream out;
-  private final Call.Server server;
+  private final Desk desk;
+  private final Function<ClientLink, ClientInput> door;
   private final EventSubscription subscription;
-  private final boolean ofInbox;
 
   // One frame is rendered at a time, so only one thread at a time touches these two.
   private final StringBuilder events = new StringBuilder();
@@ -47,6 +55,26 @@ final class EventStream implements LocalConnection.Listener {
 
   private boolean shed;
 
+  /** The loop that some streams run on, and what they share there. */
+  record Desk(Loop loop, Worker renderer, BackgroundWork turns) {
+    private static final int MOST_WAITING = 64;
+
+    /** Of the loop, for rendering large events. */
+    private static final double SHARE = 0.3;
+
+    static Desk on(Loop loop) {
+      return new Desk(
+          loop, new Worker(loop, "events", MOST_WAITING), new BackgroundWork(loop, SHARE));
+    }
+  }
+
+  /** Only a gateway hears from every shard, so the streams of inboxes run at one. */
+  record Inboxes(Gateway gateway, Desk desk) {
+    Inboxes(List<Gateway> gateways) {
+      this(gateways.getFirst(), Desk.on(gateways.getFirst().loop()));
+    }
+  }
+
   private record Ready(@Nullable Long version) {}
 
   private record Changed(String conversation) {}
@@ -54,11 +82,14 @@ final class EventStream implements LocalConnection.Listener {
   private record End(String cause, @Nullable String reason) {}
 
   private EventStream(
-      ResponseStream out, Call.Server server, EventSubscription subscription, boolean ofInbox) {
+      ResponseStream out,
+      Desk desk,
+      Function<ClientLink, ClientInput> door,
+      EventSubscription subscription) {
     this.out = out;
-    this.server = server;
+    this.desk = desk;
+    this.door = door;
     this.subscription = subscription;
-    this.ofInbox = ofInbox;
   }
 
   /** The header wins, since a client that reconnects sends it to the URL that it began with. */
@@ -70,11 +101,16 @@ final class EventStream implements LocalConnection.Listener {
     return (last == null
             ? EventSubscription.after(call.domain(), follower, call.version("after"))
             : EventSubscription.resume(call.domain(), follower, EventId.parse(last)))
-        .thenApply(subscription -> respond(call, subscription, false));
+        .thenApply(
+            subscription -> respond(call.server().streams(), call.domain()::connect, subscription));
   }
 
   static CompletableFuture<Response> ofInbox(Call call) {
-    return respond(call, EventSubscription.toInbox(call.domain(), call.request().bearer()), true)
+    Inboxes inboxes = call.server().inboxes();
+    return respond(
+            inboxes.desk(),
+            inboxes.gateway()::connect,
+            EventSubscription.toInbox(call.request().bearer()))
         .now();
   }
 
@@ -102,7 +138,7 @@ final class EventStream implements LocalConnection.Listener {
   }
 
   private void start() {
-    Runnable hangUp = subscription.start(server.loop(), this);
+    Runnable hangUp = subscription.start(desk.loop(), door, this);
     out.whenClosed(
         () -> {
           hangUp.run();
@@ -134,8 +170,7 @@ final class EventStream implements LocalConnection.Listener {
     if (busy && frames.getFirst().size() <= SMALL_FRAME_BYTES) {
       renderFirst();
     } else if (busy) {
-      server
-          .streams()
+      desk.turns()
           .add(
               () -> {
                 renderFirst();
@@ -154,7 +189,7 @@ final class EventStream implements LocalConnection.Listener {
     }
     ServerFrame frame = Stored.parse(ServerFrame.parser(), frames.getFirst().toByteArray());
     if (changesIn(frame) > FEW_CHANGES) {
-      var _ = server.streamRenderer().run(() -> render(frame)).whenComplete(this::rendered);
+      var _ = desk.renderer().run(() -> render(frame)).whenComplete(this::rendered);
     } else {
       write(render(frame));
     }
@@ -194,7 +229,7 @@ final class EventStream implements LocalConnection.Listener {
   private void add(ServerMessage message) {
     switch (message.getKindCase()) {
       case WELCOME -> {
-        if (ofInbox) {
+        if (subscription.isOfInbox()) {
           add("ready", new Ready(null));
         }
       }
@@ -242,10 +277,12 @@ final class EventStream implements LocalConnection.Listener {
     ended = true;
   }
 
-  private static Response respond(Call call, EventSubscription subscription, boolean ofInbox) {
-    Call.Server server = call.server();
+  private static Response respond(
+      Desk desk, Function<ClientLink, ClientInput> door, EventSubscription subscription) {
     return Response.stream(
-            "text/event-stream", out -> new EventStream(out, server, subscription, ofInbox).start())
+            "text/event-stream",
+            desk.loop(),
+            out -> new EventStream(out, desk, door, subscription).start())
         .header("X-Accel-Buffering", "no");
   }
 }

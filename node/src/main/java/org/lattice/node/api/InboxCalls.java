@@ -84,15 +84,17 @@ final class InboxCalls {
   }
 
   static CompletableFuture<Response> held(Call call) {
-    return new HeldTexts(call.domain(), call.address())
-        .list(call.request().query("after", ""))
+    HeldTexts texts = new HeldTexts(call.domain(), call.address());
+    return takeMemory(call, texts.isLittle())
+        .thenCompose(_ -> texts.list(call.request().query("after", "")))
         .thenCompose(
             page -> call.render(() -> Bodies.json(new HeldPage(page.texts(), page.next()))));
   }
 
   static CompletableFuture<Response> refused(Call call) {
-    return new RefusedTexts(call.domain(), call.address())
-        .list()
+    RefusedTexts texts = new RefusedTexts(call.domain(), call.address());
+    return takeMemory(call, texts.isLittle())
+        .thenCompose(_ -> texts.list())
         .thenCompose(page -> call.render(() -> Bodies.json(refused(page))));
   }
 
@@ -100,6 +102,11 @@ final class InboxCalls {
     return new RefusedTexts(call.domain(), call.address())
         .discard(call.request().parameter("id"))
         .thenApply(_ -> Response.empty(204));
+  }
+
+  private static CompletableFuture<Void> takeMemory(
+      Call call, CompletableFuture<Boolean> isLittle) {
+    return isLittle.thenCompose(little -> call.ticket().take(() -> Costs.ofTexts(little)));
   }
 
   private static boolean onlyUnread(Request request) {

@@ -192,11 +192,11 @@ final class ReadCalls {
     HistoryExport.Pages pages =
         after ->
             call.server()
-                .signIn()
+                .bearers()
                 .authenticate(call.request())
                 .thenCompose(_ -> call.reads().export(conversation, after));
     return call.takeMemoryFor(0, false)
-        .thenCompose(_ -> HistoryExport.respond(conversation, pages))
+        .thenCompose(_ -> HistoryExport.respond(conversation, call.server().loop(), pages))
         .thenApply(response -> copy.get().inHeader(attach(call, "lattice", response)));
   }
 

@@ -9,28 +9,23 @@ import java.net.URL;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.lattice.domain.Domain;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.Shards;
 import org.lattice.domain.program.DeniedException;
-import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.program.RefusedTexts;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
-import org.lattice.node.http.Worker;
-import org.lattice.node.session.SignIn;
-import org.lattice.platform.Loop;
+import org.lattice.node.session.Bearers;
 
 /** The routes that take an account's token. */
 public final class UserApi {
   static final URL DESCRIPTION = Resources.getResource(UserApi.class, "openapi.yaml");
 
   static final String CONVERSATION = "/v1/conversations/{host}/{name}";
-  private static final int MOST_WAITING_TO_RENDER = 64;
-
-  private static final int MOST_STREAMS_WAITING = 64;
-
-  /** Of the loop, for rendering large events. */
-  private static final double STREAM_SHARE = 0.3;
+  private static final String REFUSED_TEXT = "/v1/refused/{id}";
 
   /** Runs once the token has been checked. */
   interface Handler {
@@ -45,23 +40,35 @@ public final class UserApi {
     boolean reads() {
       return method.equals("GET");
     }
+
+    boolean creates() {
+      return method.equals("POST") && path.equals("/v1/conversations");
+    }
+
+    /** The conversation that the request's path names, which may be malformed. */
+    @Nullable String subject(Request request) {
+      if (path.startsWith(CONVERSATION)) {
+        return Spellings.domain(request.parameter("host")) + "/" + request.parameter("name");
+      }
+      return path.equals(REFUSED_TEXT)
+          ? RefusedTexts.conversationOf(request.parameter("id"))
+          : null;
+    }
   }
 
   private UserApi() {}
 
-  public static void addTo(Router router, Loop loop, Domain domain, SignIn signIn) {
-    Call.Server server =
-        new Call.Server(
-            loop,
-            domain,
-            signIn,
-            new Worker(loop, "render", MOST_WAITING_TO_RENDER),
-            new Worker(loop, "events", MOST_STREAMS_WAITING),
-            new BackgroundWork(loop, STREAM_SHARE),
-            new CallQueue(loop, domain.settings().budget()));
+  public static void addTo(Router router, Shards shards, Bearers bearers) {
+    Dispatch dispatch = new Dispatch(shards, bearers);
     router.add("GET", "/v1/openapi.yaml", _ -> description().now());
     for (Route route : routes()) {
-      router.add(route.method(), route.path(), request -> serve(server, route, request));
+      router.add(
+          route.method(),
+          route.path(),
+          request -> {
+            request.allowQuery(route.query());
+            return dispatch.serve(new Errand(route, request));
+          });
     }
   }
 
@@ -113,19 +120,18 @@ public final class UserApi {
         new Route("GET", "/v1/events", EventStream::ofInbox),
         new Route("GET", "/v1/held", InboxCalls::held, "after"),
         new Route("GET", "/v1/refused", InboxCalls::refused),
-        new Route("DELETE", "/v1/refused/{id}", InboxCalls::discard),
+        new Route("DELETE", REFUSED_TEXT, InboxCalls::discard),
         new Route("GET", "/v1/tokens", TokenCalls::list),
         new Route("POST", "/v1/tokens", TokenCalls::issue),
         new Route("DELETE", "/v1/tokens/{id}", TokenCalls::revoke));
   }
 
-  private static CompletableFuture<Response> serve(
-      Call.Server server, Route route, Request request) {
-    request.allowQuery(route.query());
+  /** On the server's loop. */
+  static CompletableFuture<Response> serve(Call.Server server, Errand errand) {
     return server
-        .signIn()
-        .authenticate(request)
-        .thenCompose(account -> inTurn(Call.of(server, request, account, route.reads()), route))
+        .bearers()
+        .authenticate(errand.request())
+        .thenCompose(account -> inTurn(Call.of(server, errand, account), errand.route()))
         .exceptionally(
             failure -> {
               Throwable cause = unwrap(failure);
@@ -144,12 +150,12 @@ public final class UserApi {
             waited ->
                 waited
                     ? call.server()
-                        .signIn()
+                        .bearers()
                         .authenticate(call.request())
                         .thenCompose(
                             now ->
                                 act(
-                                    new Call(call.server(), call.request(), now, call.ticket()),
+                                    new Call(call.server(), call.errand(), now, call.ticket()),
                                     route))
                     : act(call, route))
         .thenApply(response -> response.forAccount(call.address()));
@@ -157,19 +163,25 @@ public final class UserApi {
 
   /**
    * A call may wait for a version, or take many steps. Whatever it has read by then is shown only
-   * if the same store still has the token. A write that may have happened is never answered 401,
-   * and a stream checks the token for itself.
+   * if the same store still has the token. Other shards' stores may be ahead of this one, so what
+   * was gathered needs a new check. A write that may have happened is never answered 401, and a
+   * stream checks the token for itself.
    */
   private static CompletableFuture<Response> act(Call call, Route route) {
     return CompletableFuture.completedFuture(call)
         .thenCompose(route.handler()::handle)
+        .thenCompose(
+            response ->
+                route.reads() && call.gathers() && !response.isStreamed()
+                    ? call.server().bearers().authenticate(call.request()).thenApply(_ -> response)
+                    : response.now())
         .handle(
             (response, failure) -> {
               Throwable cause = failure == null ? null : unwrap(failure);
               if (cause == null
                   ? route.reads() && !response.isStreamed()
                   : cause instanceof DeniedException || cause instanceof IllegalArgumentException) {
-                call.server().signIn().requireStillValid(call.request());
+                call.server().bearers().requireStillValid(call.request());
               }
               if (cause != null) {
                 throw new CompletionException(cause);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attributes;
@@ -71,10 +70,7 @@ final class WriteCalls {
   static CompletableFuture<Response> create(Call call) {
     Creation body = call.request().json(Creation.class);
     Write write = write(call);
-    String conversation =
-        call.domain().settings().domain()
-            + "/"
-            + requireNonNullElse(body.name(), write.conversationName());
+    String conversation = created(call, body, write);
     if (!Names.isConversation(conversation)) {
       throw HttpException.badRequest(
           "A name is 1 to 128 of A-Z a-z 0-9 . _ - and does not start with a dot.");
@@ -96,6 +92,17 @@ final class WriteCalls {
     return write
         .create(conversation, ops)
         .thenApply(outcome -> answer(201, conversation, message, outcome));
+  }
+
+  /** The id that a creation asks for, which may be malformed. */
+  static String created(Call call) {
+    return created(call, call.request().json(Creation.class), write(call));
+  }
+
+  private static String created(Call call, Creation body, Write write) {
+    return call.domain().settings().domain()
+        + "/"
+        + requireNonNullElse(body.name(), write.conversationName());
   }
 
   static CompletableFuture<Response> setAttributes(Call call) {
@@ -165,7 +172,7 @@ final class WriteCalls {
     String key = call.request().header(KEY_HEADER);
     boolean repeatable = key != null;
     if (key == null) {
-      key = UUID.randomUUID().toString();
+      key = call.errand().drawnKey().get();
     } else if (key.isEmpty() || key.length() > MOST_KEY_LENGTH) {
       throw HttpException.badRequest(
           "An " + KEY_HEADER + " has 1 to " + MOST_KEY_LENGTH + " characters.");

@@ -1,6 +1,7 @@
 package org.lattice.node.http;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBufUtil;
@@ -353,8 +354,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
         } else {
           response.headers.set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
-        ResponseStream body = startBody(request, response, thread.node);
-        thread.toNode(
+        Loop writer = requireNonNullElse(streamed.loop(), thread.node);
+        ResponseStream body = startBody(request, response, writer);
+        writer.execute(
             headOnly ? body::end : () -> body.runWriter(() -> streamed.writer().accept(body)));
       }
       case Response.Upgrade upgrade -> upgrade(request, upgrade);
@@ -371,7 +373,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     return message;
   }
 
-  private ResponseStream startBody(HttpRequest request, Response response, NettyLoop writer) {
+  private ResponseStream startBody(HttpRequest request, Response response, Loop writer) {
     var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status));
     setHeaders(request, response, message);
     stream = new ResponseStream(writer, channel, memory, this::awaitRequest);

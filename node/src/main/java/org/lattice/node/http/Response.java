@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Loop;
 
 /** The answer to one request. */
 public final class Response {
@@ -15,7 +16,7 @@ public final class Response {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
   record Whole(byte[] bytes) implements Body {}
 
-  record Streamed(Consumer<ResponseStream> writer) implements Body {}
+  record Streamed(@Nullable Loop loop, Consumer<ResponseStream> writer) implements Body {}
 
   record Upgrade(Function<WebSocket, WebSocket.Listener> accept) implements Body {}
 
@@ -48,7 +49,13 @@ public final class Response {
 
   /** A body of any length. The writer is called on the loop once the headers are sent. */
   public static Response stream(String contentType, Consumer<ResponseStream> writer) {
-    return new Response(200, new Streamed(writer))
+    return stream(contentType, null, writer);
+  }
+
+  /** The same, written on another loop than the node's own, unless that is null. */
+  public static Response stream(
+      String contentType, @Nullable Loop loop, Consumer<ResponseStream> writer) {
+    return new Response(200, new Streamed(loop, writer))
         .header(HttpHeaderNames.CONTENT_TYPE, contentType);
   }
 

@@ -15,7 +15,6 @@ import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lattice.network.NettyLoop;
 import org.lattice.platform.Loop;
 
 /**
@@ -26,7 +25,7 @@ public final class ResponseStream {
   /** For a reader that was shed, to read why. */
   private static final long LAST_WORDS_NANOS = SECONDS.toNanos(60);
 
-  private final NettyLoop loop;
+  private final Loop loop;
   private final Channel channel;
   private final ConnectionMemory memory;
   private final Runnable sent;
@@ -49,7 +48,7 @@ public final class ResponseStream {
   private boolean ended;
 
   /** {@code sent} runs once the whole body has left, on the socket's loop. */
-  ResponseStream(NettyLoop loop, Channel channel, ConnectionMemory memory, Runnable sent) {
+  ResponseStream(Loop loop, Channel channel, ConnectionMemory memory, Runnable sent) {
     this.loop = loop;
     this.channel = channel;
     this.memory = memory;

@@ -2,7 +2,6 @@ package org.lattice.node.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -11,13 +10,10 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Accounts;
-import org.lattice.domain.budget.Pool;
-import org.lattice.domain.call.EndedTokenException;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -36,12 +32,7 @@ public final class SignIn {
   /** Of a request with a password, which is parsed and kept before anyone is known. */
   private static final int MOST_BODY_BYTES = 64 << 10;
 
-  /** What a waiting request takes besides its body. */
-  private static final int REQUEST_BYTES = 8 << 10;
-
-  /** Owners of memory that are no account. Each has one share, so it never takes an account's. */
-  private static final String STRANGERS = "(unknown tokens)";
-
+  /** An owner of memory that is no account. */
   private static final String SIGNING_IN = "(sign-ins)";
 
   private final Accounts accounts;
@@ -50,9 +41,7 @@ public final class SignIn {
   private final Attempts attempts;
   private final PasswordChecks checks;
   private final AccessLog log;
-
-  /** Requests that wait for the latest commit, before which nothing else counts them. */
-  private final Pool unchecked;
+  private final Bearers bearers;
 
   private record Credentials(String name, String password, @Nullable String secret) {}
 
@@ -66,9 +55,12 @@ public final class SignIn {
     this.passwords = passwords;
     this.attempts = new Attempts(loop::nanos);
     this.checks = new PasswordChecks(loop);
-    this.unchecked =
-        new Pool(loop::execute, domain.settings().budget().waitingCalls(), "waiting calls");
+    this.bearers = new Bearers(loop, domain);
     this.log = new AccessLog(loop::nanos);
+  }
+
+  public Bearers bearers() {
+    return bearers;
   }
 
   public void addTo(Router router) {
@@ -76,34 +68,6 @@ public final class SignIn {
         .add("POST", "/v1/sign-in", this::signIn)
         .add("POST", "/v1/sign-out", this::signOut)
         .add("POST", "/v1/password", this::changePassword);
-  }
-
-  /** The account whose token the request bears. Otherwise the answer is 401. */
-  public CompletableFuture<Accounts.Account> authenticate(Request request) {
-    String token = request.bearer();
-    return counted(
-            request,
-            requireNonNullElse(accounts.knownOwner(token), STRANGERS),
-            () -> accounts.authenticate(token))
-        .thenApply(account -> account.orElseThrow(EndedTokenException::new));
-  }
-
-  /**
-   * Answers 401 if this node has learnt, since the request was authenticated, that its token ended.
-   */
-  public void requireStillValid(Request request) {
-    if (accounts.knownOwner(request.bearer()) == null) {
-      throw new EndedTokenException();
-    }
-  }
-
-  private <T> CompletableFuture<T> counted(
-      Request request, String owner, Supplier<CompletableFuture<T>> lookUp) {
-    Pool.Claim claim = unchecked.claim(owner, _ -> {});
-    if (!claim.tryAdd((long) REQUEST_BYTES + request.bodyBytes())) {
-      throw HttpException.unavailable("Too many calls wait for their tokens to be checked.");
-    }
-    return completedFuture(lookUp).thenCompose(Supplier::get).whenComplete((_, _) -> claim.set(0));
   }
 
   private static <T> T smallJson(Request request, Class<T> type) {
@@ -117,7 +81,8 @@ public final class SignIn {
     Credentials credentials = smallJson(request, Credentials.class);
     String name = nameIn(credentials.name());
     limited(request, () -> attempts.require(name, request.source()));
-    return counted(request, SIGNING_IN, () -> accounts.find(name))
+    return bearers
+        .counted(request, SIGNING_IN, () -> accounts.find(name))
         .thenCompose(
             account ->
                 check(name, account, credentials.password(), request)
@@ -135,7 +100,8 @@ public final class SignIn {
 
   private CompletableFuture<Response> signOut(Request request) {
     String id = Accounts.tokenId(request.bearer());
-    return authenticate(request)
+    return bearers
+        .authenticate(request)
         .thenCompose(
             account ->
                 accounts
@@ -147,7 +113,8 @@ public final class SignIn {
   }
 
   private CompletableFuture<Response> changePassword(Request request) {
-    return authenticate(request)
+    return bearers
+        .authenticate(request)
         .thenCompose(
             account -> {
               NewPassword given = smallJson(request, NewPassword.class);

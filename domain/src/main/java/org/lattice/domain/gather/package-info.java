@@ -1,0 +1,2 @@
+/** Answers that need more than one shard. */
+package org.lattice.domain.gather;

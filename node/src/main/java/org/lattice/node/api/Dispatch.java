@@ -1,0 +1,52 @@
+package org.lattice.node.api;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.lattice.domain.Shards;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.node.http.Response;
+import org.lattice.node.session.Bearers;
+import org.lattice.node.shards.ShardLoops;
+
+/**
+ * Passes each call, whole, to the shard of its conversation. Calls about an account stay with the
+ * root, which gathers what they need of the others. See journal/calls-across-shards.md.
+ */
+final class Dispatch {
+  private final ShardLoops loops;
+  private final EventStream.Inboxes inboxes;
+  private final Call.Server root;
+
+  /** Each is made and used on its shard's loop. */
+  private final Map<Integer, Call.Server> servers = new ConcurrentHashMap<>();
+
+  Dispatch(Shards shards, Bearers bearers) {
+    this.loops = new ShardLoops(shards);
+    this.inboxes = new EventStream.Inboxes(shards.gateways());
+    this.root = Call.Server.of(shards.root(), bearers, inboxes);
+    servers.put(ShardMap.ROOT, root);
+  }
+
+  CompletableFuture<Response> serve(Errand errand) {
+    if (errand.route().creates() && loops.isSplit()) {
+      // The name may depend on who calls.
+      return root.bearers()
+          .authenticate(errand.request())
+          .thenCompose(
+              account -> pass(errand.about(WriteCalls.created(Call.of(root, errand, account)))));
+    }
+    return pass(errand);
+  }
+
+  private CompletableFuture<Response> pass(Errand errand) {
+    return errand.conversation() == null
+        ? UserApi.serve(root, errand)
+        : loops.holding(errand.conversation(), copy -> UserApi.serve(serverOf(copy), errand));
+  }
+
+  private Call.Server serverOf(Shards.Copy copy) {
+    return servers.computeIfAbsent(
+        copy.shard(), _ -> Call.Server.of(copy, new Bearers(copy.loop(), copy.domain()), inboxes));
+  }
+}
