@@ -25,6 +25,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [One link for each peer, and several hosted shards behind it](inner-link.md) | |
 | [The same accounts in every shard](account-feed.md) | |
+| [HTTP calls in a domain of several shards](calls-across-shards.md) | |
 
 ## Documents
 

@@ -48,6 +48,8 @@ wrongly.
 **Metrics.** Putting a `shard` label on the existing gauges would have broken every alert that counts serving nodes or
 leaders. They describe the node, and `lattice_shard_*` is new.
 
+Followed conversations stay in the root, so today only the root has held text. The merge does not rely on that.
+
 ## What is left
 
 - Each shard has a whole `Budget` for calls, so the node's total is not bounded as it is with one shard. Dividing it evenly would
