@@ -1,7 +1,10 @@
 package org.lattice.load;
 
+import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Cuts;
@@ -50,6 +53,13 @@ final class ScenarioOptions {
       paramLabel = "MS",
       description = "How long a stand-in's commit takes. Default: ${DEFAULT-VALUE}.")
   double commitMs = 2;
+
+  @Option(
+      names = "--shards",
+      split = ",",
+      paramLabel = "D=N",
+      description = "Split domain D into its root and N equal shards of hosted conversations.")
+  Map<Integer, Integer> shards = new TreeMap<>();
 
   @Option(
       names = "--sync-ms",
@@ -126,6 +136,9 @@ final class ScenarioOptions {
     if (!(readers >= 0 && syncMs >= 0 && siblingMs >= 0)) {
       throw new BenchException("--readers, --sync-ms and --sibling-ms must be 0 or more");
     }
+    if (!shards.values().stream().allMatch(IntMath::isPowerOfTwo)) {
+      throw new BenchException("--shards needs a power of two, since a split halves a shard");
+    }
     return new Overrides(
         seed,
         typists,
@@ -135,6 +148,6 @@ final class ScenarioOptions {
         likeBrowsers,
         focus.isEmpty() ? Focus.NONE : new Focus(List.copyOf(focus), commitMs),
         new Cuts(phases, seconds, history),
-        new Conditions(syncMs, siblingMs));
+        new Conditions(shards, syncMs, siblingMs));
   }
 }

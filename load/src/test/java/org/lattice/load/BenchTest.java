@@ -122,6 +122,27 @@ final class BenchTest {
   }
 
   @Test
+  void aShardedDomainSplitsAgainUnderLoad() throws IOException {
+    bench(
+        Scenarios.FOLDER.resolve("own/smoke-split.json"),
+        "--focus=0",
+        "--shards=0=2",
+        "--node-jvm=-XX:ActiveProcessorCount=4",
+        "--report",
+        file("report"));
+
+    JsonNode report = report();
+    assertThat(report.get("faults").findValuesAsString("fault"))
+        .containsExactly("split", "split", "kill", "restart_same");
+    assertThat(report.at("/phases/0").findValues("shards_busy"))
+        .isNotEmpty()
+        .allSatisfy(shards -> assertThat(shards.propertyNames()).containsExactly("0", "1", "2"));
+    assertThat(report.at("/phases/2").findValues("shards_busy"))
+        .isNotEmpty()
+        .allSatisfy(shards -> assertThat(shards.propertyNames()).contains("3"));
+  }
+
+  @Test
   void slowDisksAndDistantSiblingsAddToEveryCommit() throws IOException {
     Files.writeString(file("scenario"), NEIGHBOURS);
 

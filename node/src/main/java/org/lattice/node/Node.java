@@ -84,11 +84,6 @@ public final class Node {
    */
   public record Hardware(int cores, BiFunction<Storage, Loop, Storage> storage) {}
 
-  Node(NodeConfig config) throws IOException {
-    this(config, new Hardware(Runtime.getRuntime().availableProcessors(), (storage, _) -> storage));
-  }
-
-  /** For a process that runs several nodes. */
   public Node(NodeConfig config, Hardware hardware) throws IOException {
     this.config = config;
     keys = new NodeKeys(config);

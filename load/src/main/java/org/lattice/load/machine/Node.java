@@ -2,9 +2,12 @@ package org.lattice.load.machine;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.lattice.load.fleet.Sharding;
 import org.lattice.load.measure.NodeMetrics;
+import org.lattice.load.plan.Naming;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.support.Folders;
 import org.lattice.node.admin.NodeStatus;
@@ -16,12 +19,15 @@ final class Node {
   private final LocalNode local;
   private final Child child;
   private final Path oldDisk;
+  private final Sharding sharding;
   private boolean cut;
+  private boolean split;
 
   Node(int domain, LocalNode local) {
     this.domain = domain;
     this.local = local;
     child = new Child(name(domain, local.index()), local.process());
+    sharding = new Sharding(Naming.domain(domain), List.of(local.admin()));
     oldDisk = Path.of(local.dataDir() + ".old");
   }
 
@@ -72,7 +78,7 @@ final class Node {
   }
 
   /** Returns false if the node is in no state to be hit. */
-  boolean hit(Fault.Blow blow) throws IOException {
+  boolean hit(Fault.Blow blow) throws IOException, InterruptedException {
     if (blow == Fault.Blow.KILL ? !local.process().isRunning() : !child.isAwake()) {
       return false;
     }
@@ -86,8 +92,19 @@ final class Node {
         local.admin().cut();
         cut = true;
       }
+      case SPLIT -> {
+        sharding.beginSplit();
+        split = true;
+      }
     }
     return true;
+  }
+
+  /** Fails unless the splits that it began come to an end. */
+  void awaitSplits() throws InterruptedException {
+    if (split) {
+      sharding.awaitServing();
+    }
   }
 
   /** Returns false if there was nothing to heal. */

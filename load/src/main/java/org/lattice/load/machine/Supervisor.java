@@ -59,6 +59,7 @@ final class Supervisor implements Part {
         faults.healAll();
         Parallel.forEach(profiled(), Child::stopProfile);
       }
+      case SETTLE -> Parallel.forEach(processes.nodes, Node::awaitSplits);
       case CHECK -> {
         measuring = false;
         writeResult();

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 /**
  * A node's {@code /metrics}, by series: a name with its labels. Nothing here knows which there are,
  * so the report shows whatever a node exports. Counters that are kept by peer are summed, and
- * gauges that are kept by peer are left out.
+ * gauges that are kept by peer are left out. Shards' meters are summed too, so that a split does
+ * not rename them.
  */
 public record NodeMetrics(Map<String, Double> counters, Map<String, Double> gauges) {
   public static final String UPTIME = "lattice_uptime_seconds_total";
@@ -19,16 +20,22 @@ public record NodeMetrics(Map<String, Double> counters, Map<String, Double> gaug
   private static final Pattern PEER =
       Pattern.compile("\\{peer=\"[^\"]*\"\\}|(?<=\\{)peer=\"[^\"]*\",|,peer=\"[^\"]*\"");
 
+  private static final Pattern SHARD = Pattern.compile("\\{shard=\"\\d+\"\\}|,shard=\"\\d+\"");
+
   public static NodeMetrics parse(String page) {
     var metrics = new NodeMetrics(new LinkedHashMap<>(), new LinkedHashMap<>());
     for (Matcher sample = SAMPLE.matcher(page); sample.find(); ) {
       String name = sample.group(1);
-      Matcher peer = PEER.matcher(Strings.nullToEmpty(sample.group(2)));
+      String labels = Strings.nullToEmpty(sample.group(2));
+      if (!name.startsWith("lattice_shard_")) {
+        labels = SHARD.matcher(labels).replaceFirst("");
+      }
+      Matcher peer = PEER.matcher(labels);
       double value = Double.parseDouble(sample.group(3));
       if (COUNTER.matcher(name).matches()) {
         metrics.counters.merge(name + peer.replaceFirst(""), value, Double::sum);
       } else if (!peer.find()) {
-        metrics.gauges.put(name + Strings.nullToEmpty(sample.group(2)), value);
+        metrics.gauges.merge(name + labels, value, Double::sum);
       }
     }
     return metrics;

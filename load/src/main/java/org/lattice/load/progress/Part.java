@@ -10,11 +10,13 @@ public interface Part {
   enum Step {
     START,
     ACCOUNTS,
+    SPLIT,
     CONVERSATIONS,
     HISTORY,
     CONVERGE,
     CONNECT,
     COPY_DISKS,
+    SPREAD_LEADERS,
     IMPAIR,
     HEAL,
     SAVE,

@@ -28,6 +28,12 @@ final class Departures {
       departures.add("readers times " + overrides.readers());
     }
     Conditions conditions = overrides.conditions();
+    conditions
+        .shards()
+        .forEach(
+            (domain, count) ->
+                departures.add(
+                    "domain %d began with its root and %d hosted shards".formatted(domain, count)));
     if (conditions.syncMs() > 0) {
       departures.add("each sync of a log took " + conditions.syncMs() + " ms more");
     }

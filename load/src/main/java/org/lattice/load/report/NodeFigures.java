@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.lattice.load.measure.NodeMetrics;
@@ -13,18 +14,22 @@ import org.lattice.load.measure.NodeMetrics;
 /**
  * What one node says of one phase.
  *
- * @param loopBusy the share of the time in which its loop had work
+ * @param loopBusy the share of the time in which its busiest loop had work
+ * @param shardsBusy that share for each shard's loop; 0 for one that shares the root's
  * @param stages each histogram that gained samples, by its label
  * @param counters how far each rose, if it did
  * @param gauges as the phase ended
  */
 public record NodeFigures(
     double loopBusy,
+    Map<Integer, Double> shardsBusy,
     Map<String, Stage> stages,
     Map<String, Double> counters,
     Map<String, Double> gauges) {
   private static final Pattern BUCKET =
       Pattern.compile("(\\w+)_bucket\\{(?:(\\w+=\"([^\"]*)\".*),)?le=\"([^\"]*)\"\\}");
+  private static final Pattern SHARD_BUSY =
+      Pattern.compile("lattice_shard_busy_seconds_total\\{shard=\"(\\d+)\"\\}");
 
   /** Percentiles are interpolated within a histogram's buckets. */
   public record Stage(long samples, double meanMs, double p50Ms, double p99Ms) {}
@@ -72,7 +77,30 @@ public record NodeFigures(
         });
     double busy =
         metrics.counter("lattice_loop_busy_seconds_total") / metrics.counter(NodeMetrics.UPTIME);
-    return new NodeFigures(round(busy), stages, counters, metrics.gauges());
+    Map<Integer, Double> shards = shardsBusy(metrics);
+    return new NodeFigures(
+        shards.values().stream().reduce(round(busy), Math::max),
+        shards,
+        stages,
+        counters,
+        metrics.gauges());
+  }
+
+  boolean leads(int shard) {
+    return gauges.getOrDefault("lattice_shard_leading{shard=\"" + shard + "\"}", 0.0) > 0;
+  }
+
+  private static Map<Integer, Double> shardsBusy(NodeMetrics metrics) {
+    var shares = new TreeMap<Integer, Double>();
+    for (String series : metrics.counters().keySet()) {
+      Matcher shard = SHARD_BUSY.matcher(series);
+      if (shard.matches()) {
+        shares.put(
+            Integer.valueOf(shard.group(1)),
+            round(metrics.counter(series) / metrics.counter(NodeMetrics.UPTIME)));
+      }
+    }
+    return shares;
   }
 
   /** Past the last finite bound, that bound. */

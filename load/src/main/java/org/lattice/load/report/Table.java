@@ -80,10 +80,24 @@ public final class Table {
           node.use().role().name().toLowerCase(Locale.ROOT),
           100 * node.figures().loopBusy(),
           node.use().cpuS() / phase.seconds());
+      if (node.figures().shardsBusy().size() > 1) {
+        line("    shards' loops: %s", shardLoops(node.figures()));
+      }
     }
     if (!nodes.isEmpty()) {
       details(nodes.getFirst().use().name(), nodes.getFirst().figures());
     }
+  }
+
+  private static String shardLoops(NodeFigures node) {
+    return node.shardsBusy().entrySet().stream()
+        .map(
+            shard ->
+                shard.getKey()
+                    + (node.leads(shard.getKey()) ? "* " : " ")
+                    + Math.round(100 * shard.getValue())
+                    + "%")
+        .collect(Collectors.joining(", "));
   }
 
   private void details(String name, NodeFigures node) {

@@ -1,15 +1,17 @@
 package org.lattice.load.scenario;
 
 import java.time.Duration;
+import java.util.Map;
 
 /**
  * How the real domains differ from unsplit ones on this machine's disks and network.
  *
+ * @param shards by domain, how many hosted shards it has beside its root
  * @param syncMs what is added to each sync of a log
  * @param siblingMs what is added to the round trip between a domain's nodes
  */
-public record Conditions(double syncMs, double siblingMs) {
-  public static final Conditions PLAIN = new Conditions(0, 0);
+public record Conditions(Map<Integer, Integer> shards, double syncMs, double siblingMs) {
+  public static final Conditions PLAIN = new Conditions(Map.of(), 0, 0);
 
   public Duration syncDelay() {
     return Duration.ofNanos(Math.round(syncMs * 1e6));

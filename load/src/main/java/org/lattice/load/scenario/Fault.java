@@ -7,7 +7,7 @@ public sealed interface Fault {
     Target target();
   }
 
-  /** Kills, pauses or cuts off nodes. */
+  /** Kills, pauses or cuts off nodes, or has one begin a split. */
   record Hit(Blow blow, Target target, Victim victim) implements OfDomains {}
 
   record LinkDown(Target target, boolean hold) implements OfDomains {}
@@ -24,7 +24,8 @@ public sealed interface Fault {
   enum Blow {
     KILL,
     PAUSE,
-    CUT
+    CUT,
+    SPLIT
   }
 
   enum Victim {

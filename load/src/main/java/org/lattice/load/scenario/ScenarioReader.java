@@ -24,6 +24,7 @@ public final class ScenarioReader {
     KILL,
     PAUSE,
     CUT,
+    SPLIT,
     LINK_DOWN,
     HEAL,
     RESTART,
@@ -64,6 +65,10 @@ public final class ScenarioReader {
   }
 
   private Scenario scenario(Fields top) {
+    if (!domains.real().containsAll(overrides.conditions().shards().keySet())) {
+      throw new BenchException(
+          "--shards must name real domains, not stand-ins, from 0 to " + allDomains.high());
+    }
     top.text("about");
     JsonNode seed = top.node("seed");
     top.require(seed.isInt() || seed.isLong(), "seed", "must be a whole number");
@@ -186,6 +191,7 @@ public final class ScenarioReader {
       case KILL -> hit(Blow.KILL, fields);
       case PAUSE -> hit(Blow.PAUSE, fields);
       case CUT -> hit(Blow.CUT, fields);
+      case SPLIT -> new Fault.Hit(Blow.SPLIT, target(fields), Fault.Victim.LEADER);
       case LINK_DOWN -> new Fault.LinkDown(target(fields), fields.flag("hold"));
       case HEAL -> new Fault.Heal(target(fields));
       case RESTART -> new Fault.Restart(target(fields), fields.choice("disk", Fault.Disk.class));

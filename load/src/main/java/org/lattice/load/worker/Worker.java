@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.lattice.load.audit.Audit;
 import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.fleet.Sharding;
 import org.lattice.load.measure.Activity;
 import org.lattice.load.measure.ClockError;
 import org.lattice.load.measure.Latencies;
@@ -24,6 +26,7 @@ import org.lattice.load.measure.ResultFile;
 import org.lattice.load.measure.WorkerResult;
 import org.lattice.load.plan.ClientPlan;
 import org.lattice.load.plan.Guests;
+import org.lattice.load.plan.Naming;
 import org.lattice.load.progress.Part;
 import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.HistoryRecorder;
@@ -81,6 +84,9 @@ final class Worker implements Part {
   public void perform(Step step) throws IOException, InterruptedException {
     switch (step) {
       case ACCOUNTS -> createAccounts();
+      case SPLIT ->
+          Parallel.forEach(
+              sharded().entrySet(), each -> sharding(each.getKey()).splitInto(each.getValue()));
       case CONVERSATIONS -> filling.create();
       case HISTORY ->
           filling.fill(
@@ -90,6 +96,7 @@ final class Worker implements Part {
                   .toList());
       case CONVERGE -> settling.afterSetUp();
       case CONNECT -> connect();
+      case SPREAD_LEADERS -> Parallel.forEach(sharded().keySet(), this::spreadLeaders);
       case HEAL -> clockError = context.clock().error();
       case SAVE -> converged = settling.saved(Timeline.UNKNOWN, settleDeadlineMicros());
       case SETTLE -> converged = converged && settling.atEnd(settleDeadlineMicros());
@@ -153,6 +160,21 @@ final class Worker implements Part {
             context
                 .federation()
                 .createAccounts(domain, context.plan().accounts(domain), guests.get(domain)));
+  }
+
+  /** The domains that this worker splits, with their numbers of hosted shards. */
+  private Map<Integer, Integer> sharded() {
+    Map<Integer, Integer> all = context.run().manifest().overrides().conditions().shards();
+    return Maps.filterKeys(all, context.share()::tends);
+  }
+
+  private void spreadLeaders(int domain) throws InterruptedException {
+    List<Integer> leaders = sharding(domain).spreadLeaders();
+    WorkerMain.log("the shards of domain " + domain + " are led by nodes " + leaders);
+  }
+
+  private Sharding sharding(int domain) {
+    return new Sharding(Naming.domain(domain), context.federation().nodes(domain));
   }
 
   private void connect() throws InterruptedException {

@@ -20,6 +20,32 @@ final class NodeFiguresTest {
     assertThat(figures.stages()).isEqualTo(Map.of("wait", new NodeFigures.Stage(200, 10, 15, 20)));
   }
 
+  @Test
+  void sumsShardsMetersAcrossASplitAndKeepsTheirLoopsApart() {
+    NodeMetrics split =
+        NodeMetrics.parse(
+            """
+            lattice_uptime_seconds_total 20
+            lattice_loop_busy_seconds_total 5
+            lattice_shard_busy_seconds_total{shard="0"} 1
+            lattice_shard_busy_seconds_total{shard="1"} 7
+            lattice_shard_leading{shard="0"} 0
+            lattice_shard_leading{shard="1"} 1
+            still_total{shard="0"} 6
+            still_total{shard="1"} 2
+            s_bucket{stage="wait",le="+Inf",shard="0"} 110
+            s_bucket{stage="wait",le="+Inf",shard="1"} 30
+            """);
+
+    NodeFigures figures = NodeFigures.of(split.since(page(1)));
+
+    assertThat(figures.loopBusy()).isEqualTo(0.7);
+    assertThat(figures.shardsBusy()).isEqualTo(Map.of(0, 0.1, 1, 0.7));
+    assertThat(figures.shardsBusy().keySet()).filteredOn(figures::leads).containsExactly(1);
+    assertThat(figures.counters()).containsEntry("still_total", 3.0);
+    assertThat(figures.stages().values()).map(NodeFigures.Stage::samples).containsExactly(40L);
+  }
+
   private static NodeMetrics page(int n) {
     return NodeMetrics.parse(
         String.join(

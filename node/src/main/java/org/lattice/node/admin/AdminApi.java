@@ -29,6 +29,7 @@ public final class AdminApi {
     var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
     var conversations = new ConversationCalls(node.shards(), worker);
     var control = new ControlCalls(node);
+    var splits = new SplitCalls(node);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
     var secret = new SecretFile(node.config().paths().adminSecret());
@@ -58,6 +59,9 @@ public final class AdminApi {
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())
         .add("POST", "/admin/finish-upgrade", _ -> control.finishUpgrade())
         .add("POST", "/admin/resume", control::resume, "conversation")
+        .add("GET", "/admin/shards", _ -> splits.map())
+        .add("POST", "/admin/shards/{shard}/halve", splits::halve)
+        .add("POST", "/admin/shards/{shard}/step-down", splits::stepDown)
         .add("POST", "/admin/cut", _ -> control.setCut(true))
         .add("POST", "/admin/heal", _ -> control.setCut(false));
 

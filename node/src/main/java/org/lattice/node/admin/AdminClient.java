@@ -302,6 +302,20 @@ public final class AdminClient {
     command("/admin/heal");
   }
 
+  /** This and the next two also need a configuration that allows faults. */
+  public ShardKeys shardKeys() throws IOException {
+    return read(request("GET", "/admin/shards", QUICK), ShardKeys.class);
+  }
+
+  /** Returns once the split has begun. */
+  public void halve(int shard) throws IOException {
+    command("/admin/shards/" + shard + "/halve");
+  }
+
+  public void stepDownIn(int shard) throws IOException {
+    command("/admin/shards/" + shard + "/step-down");
+  }
+
   /** The node answers for as many of the items as suits it, so this asks until all are done. */
   private <T> List<T> each(String path, List<?> items, Class<T[]> type) throws IOException {
     List<T> answers = new ArrayList<>();

@@ -78,14 +78,18 @@ final class ControlCalls {
   }
 
   CompletableFuture<Response> setCut(boolean cut) {
-    if (!node.config().faultInjection()) {
-      throw new HttpException(403, "forbidden", "This node's fault_injection is false.");
-    }
+    requireFaultInjection(node);
     node.siblings().setCut(cut);
     return done(cut ? "cut this node off from its siblings" : "healed the cut").now();
   }
 
-  private static Response done(String what) {
+  static void requireFaultInjection(Machinery node) {
+    if (!node.config().faultInjection()) {
+      throw new HttpException(403, "forbidden", "This node's fault_injection is false.");
+    }
+  }
+
+  static Response done(String what) {
     LOG.info("The operator {}", what);
     return Response.empty(204);
   }

@@ -1,0 +1,61 @@
+package org.lattice.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.ShardKey;
+import org.lattice.node.launch.LocalFederation;
+
+@Timeout(300)
+class SplitCallsTest {
+  @TempDir Path dir;
+
+  @Test
+  void operatorsCannotSplit() throws Exception {
+    try (var federation = LocalFederation.start(oneNode())) {
+      AdminClient admin = federation.domain("a.test").admin();
+
+      assertRefused(admin::shardKeys, 403, "fault_injection is false");
+      assertRefused(() -> admin.halve(0), 403, "fault_injection is false");
+      assertRefused(() -> admin.stepDownIn(0), 403, "fault_injection is false");
+    }
+  }
+
+  @Test
+  void theFirstSplitTakesAllHostedKeysAndTheRootHasNoSecond() throws Exception {
+    try (var federation = LocalFederation.start(oneNode().withFaultInjection())) {
+      AdminClient admin = federation.domain("a.test").admin();
+      assertRefused(() -> admin.halve(1), 404, "no such shard");
+
+      admin.halve(0);
+      while (admin.shardKeys().shards().size() < 2 || !admin.ready()) {
+        Thread.sleep(10);
+      }
+
+      assertThat(admin.shardKeys().shards())
+          .map(ShardKeys.Shard::keys)
+          .containsExactly(
+              KeyRange.ALL.below(ShardKey.FIRST_HOSTED),
+              KeyRange.ALL.startingAt(ShardKey.FIRST_HOSTED));
+      assertRefused(() -> admin.halve(0), 409, "followed conversations stay in one shard");
+    }
+  }
+
+  private LocalFederation.Options oneNode() {
+    return LocalFederation.Options.of(dir, List.of("a.test")).withNodes(1);
+  }
+
+  private static void assertRefused(ThrowingCallable call, int status, String reason) {
+    assertThatThrownBy(call)
+        .hasMessageContaining(reason)
+        .isInstanceOfSatisfying(
+            AdminClient.RefusedException.class, e -> assertThat(e.status()).isEqualTo(status));
+  }
+}
