@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.lattice.domain.account.Doubts;
 import org.lattice.node.BackupFile;
 import org.lattice.node.admin.Admin;
@@ -26,6 +28,7 @@ import org.lattice.node.launch.LocalNode;
 
 /** What the data that a restore sets aside knows about access. */
 @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Execution(ExecutionMode.CONCURRENT) // Each has its own servers, and mostly waits for restarts.
 class RestoredAccessTest {
   private static final String PAD = "conversations/a.test/pad";
 
