@@ -58,7 +58,8 @@ public final class WithdrawalSearch {
     Coverage backup = ofBackup().getCoverage();
     if ((oldEpoch == epoch && end.getIndex() <= index)
         || Coverages.covers(backup, found.getCoverage())) {
-      return found.clearCoverage().build();
+      // It keeps its coverage, since a backup names no term, and a later restore reads it again.
+      return found.build();
     }
     found.setLater(whole && Coverages.covers(found.getCoverage(), backup));
     AccountRows rows = new AccountRows(old);

@@ -147,27 +147,45 @@ class WithdrawalSearchTest {
     assertThat(accounts.get("erin").getPasswordHash()).isEqualTo(hash);
   }
 
+  /** The domain was idle from the first backup until its restore. */
+  @Test
+  void aStoreThatEndedWithAnEarlierBackupLocksNobodyWhoWasEnabledSince() {
+    MemoryStore earlier = MemoryStore.opened();
+    earlier.write(erin(begun(1, 0), disabled(1)));
+    var first = new WithdrawalSearch("a.test", earlier, 1, 20);
+    Findings found = find(first, erin(begun(1, 0), disabled(1)), 20);
+    Coverage covered = Coverages.union(first.ofBackup().getCoverage(), found.getCoverage());
+    restored.write(
+        erin(begun(2, 0), password("again", 2)).put(Keys.COVERAGE.of(), covered.toByteArray()));
+
+    actOn(erin(begun(1, 0), disabled(1)), 20);
+
+    assertThat(accounts.get("erin")).isEqualTo(password("again", 2).build());
+  }
+
   @Test
   void aLongerLogOfAnEarlierTermCoversNothing() {
     assertThat(Coverages.covers(coverage(1, 110, 3), coverage(1, 105, 4))).isFalse();
     assertThat(Coverages.covers(coverage(1, 110, 4), coverage(1, 105, 3))).isTrue();
   }
 
-  private void actOn(Store.Batch rows, long index) {
+  private static Findings find(WithdrawalSearch search, Store.Batch rows, long index) {
     Scheduler scheduler = new Scheduler(1);
     Storage storage = new SimulatedStorage(scheduler).mount(scheduler.newProcess("node"));
     storage.store().open();
     storage.store().write(rows);
     SettledMark.write(storage.store(), new Position(index, 1));
     storage.store().close();
-    AccountChange change = new AccountChange(restored, NOW_MILLIS);
     try (Leftovers old = new Leftovers(storage)) {
       old.open();
-      Findings found =
-          new WithdrawalSearch("a.test", restored, 2, BACKED_UP)
-              .in(old, new TestFederation(1).keyring("a.test"));
-      found.getWithdrawalsList().forEach(one -> Verdicts.add(one, found.getLater(), 0, change));
+      return search.in(old, new TestFederation(1).keyring("a.test"));
     }
+  }
+
+  private void actOn(Store.Batch rows, long index) {
+    Findings found = find(new WithdrawalSearch("a.test", restored, 2, BACKED_UP), rows, index);
+    AccountChange change = new AccountChange(restored, NOW_MILLIS);
+    found.getWithdrawalsList().forEach(one -> Verdicts.add(one, found.getLater(), 0, change));
     for (Row row : change.command().getRows().getRowsList()) {
       byte[] key = row.getKey().toByteArray();
       Store.Batch batch = new Store.Batch();
