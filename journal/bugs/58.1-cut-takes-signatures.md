@@ -36,3 +36,7 @@ A follower's export still fails from its cut until the host sends the next versi
 A node of 0.3.0 ignores the proofs, and what it has cut stays as it is. Nothing in such a block can replace a proof that is gone: only a restore from before it, and a follower's copy, bring it back.
 
 The same change moved the host's recovery from `follow` to `recovery`. `Appender` had mixed both sides' rules behind `copy.hosted()`; the host's are now in `BranchAppender`.
+
+**Checked by a tester.** `LongBranchesTest` cuts twice, among three branches of a history of over 2,048 versions whose writers come and go.
+The system test `history_that_the_third_release_cut` shows that an upgrade leaves 0.3.0's cut as it is, and that restoring the earlier backup again heals it.
+Healing by itself was judged and not built: a host would have to audit all its history to find such a block, and it takes its own history from followers only in a recovery.

@@ -19,6 +19,6 @@ Backups and signed histories are such bodies. All other downloads have a length.
 **Fix.** `DumpCopy`, `ExportPages.transfer` and the TypeScript `isWholeHistory` find the last block or page. The web app uses that library, and the Java library downloads nothing.
 `DumpLoader` could have checked a backup, but it holds the largest row twice, beside a running node.
 
-**What remains.** Another program, such as curl, behind an nginx that speaks HTTP/1.0 over TLS cannot tell. `verify` and `restore` refuse its file. The documented set-up has `proxy_http_version 1.1`, which WebSockets need anyway.
+**What remained,** until [63.2](63.2-curl-behind-nginx-over-tls.md) built the length after all. Another program, such as curl, behind an nginx that speaks HTTP/1.0 over TLS could not tell. `verify` and `restore` refuse its file. The documented set-up has `proxy_http_version 1.1`, which WebSockets need anyway.
 
 **Test.** `ProxyTest`, with Debian's nginx, cuts at four places as an earlier release's death does, and kills a real node. `http-api.test.ts` cuts a history at every byte.

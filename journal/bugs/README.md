@@ -313,6 +313,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 62.4 | [A key replaced another's title, and nobody was told](62.4-title-replaced-unseen.md) |
 | 62.5 | [An offline page deleted a message that someone had taken up](62.5-offline-page-deleted-a-message.md) |
 | 62.6 | [Inviting hundreds was slow](62.6-inviting-hundreds.md) |
+| 63.1 | [After one restore of an idle domain, the next locked an account for nothing](63.1-idle-restore-locks-later.md) |
+| 63.2 | [curl called a cut download whole, when nginx spoke HTTP/1.0 over TLS](63.2-curl-behind-nginx-over-tls.md) |
 |  | [The notice of a removal disappeared, and a read mark was not sent again](removal-notice-and-read-mark.md) |
 |  | [`restore` and `replace-node` emptied another node's folder](restore-ignored-the-owner.md) |
 |  | [A revoked token could be handed out again](token-revoked-unseen.md) |
