@@ -39,6 +39,19 @@ The gateway adds an estimated 0.3 µs for each viewer, which is three or four ca
 20,000 viewers on twelve nodes are 1,700 a node. One pass over them takes a thread 25-45 ms, and `Outflow` paces a crowd at 25 µs a write, or 42 ms. Keystrokes that come meanwhile share the next write.
 So the crowd fits 150 ms only just, after the relay's 90, with one socket thread a node. It needs two.
 
+## What it costs a domain of one shard
+
+`everyday.json`, shortened to 20 s of warm-up and 35 s of load, with seed 701 on one 32-core machine. 0.3.0 and d926f49c ran by turns, so the figures include all else that changed between them.
+A first pair overran its time limit on both sides.
+
+| | 0.3.0 | With the gateway |
+|---|---|---|
+| `delivered` p99, ms | 107.8, 107.8 | 107.8, 108.2 |
+| `saved` p99, ms | 110.8, 110.6 | 110.5, 110.8 |
+| The nodes' CPU seconds | 448, 422 | 450, 438 |
+
+The gain for a crowd has not been timed.
+
 ## What remains
 
 **Crossing machines.** A passage joins only a gateway and a copy on the same node. So a shard that has no majority makes every node send away whoever needs it, inbox watchers included. The design:

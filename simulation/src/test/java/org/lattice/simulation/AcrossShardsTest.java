@@ -118,6 +118,30 @@ class AcrossShardsTest {
   }
 
   @Test
+  void aWatcherHearsOfWhatItsNodeAppliedBeforeItWasBack() {
+    halve(ShardMap.ROOT);
+    federation.runFor(ofSeconds(15));
+    SimulatedNode leader = domain.leader();
+    int late = leader.number() == 1 ? 2 : 1;
+    RawClient bob = welcomed(late);
+    bob.request(ClientMessage.newBuilder().setWatchInbox(true));
+    federation.runFor(ofSeconds(1));
+
+    var _ = leader.domain().operator().halve(HOSTED);
+    federation.await("a node has forked", () -> leader.shards().copy(2) != null);
+    domain.nodes().get(late).process().pause();
+    pads.forEach(pad -> User.type(pad, "x"));
+    federation.await(
+        "all are saved", () -> pads.stream().allMatch(pad -> pad.saveState() == SaveState.SAVED));
+    domain.nodes().get(late).process().resume();
+    federation.runFor(ofSeconds(4));
+
+    assertThat(bob.received(ServerMessage::hasInboxChanged))
+        .extracting(ServerMessage::getInboxChanged)
+        .containsAll(pads.stream().map(OpenConversation::id).toList());
+  }
+
+  @Test
   void cursorsReachOtherNodesInEveryShard() {
     halve(ShardMap.ROOT);
     halve(HOSTED);
