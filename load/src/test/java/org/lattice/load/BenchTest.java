@@ -109,7 +109,8 @@ final class BenchTest {
   void aRelayThatIsTakenDownStaysDownAndTheOtherCarriesOn() throws IOException {
     Files.writeString(
         file("scenario"),
-        OUTAGE.replace("{\"do\": \"link_down\", \"domain\": 1}", "{\"do\": \"relay_down\"}"));
+        OUTAGE.replace(
+            "{\"do\": \"link_down\"", "{\"do\": \"relay_down\"}, {\"do\": \"link_down\""));
 
     bench(file("scenario"), "--report", file("report"));
 
