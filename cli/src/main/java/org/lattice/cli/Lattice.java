@@ -10,6 +10,7 @@ import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
+import org.lattice.cli.operate.MayStopCommand;
 import org.lattice.cli.operate.ProceedWithoutCommand;
 import org.lattice.cli.operate.ReplaceNodeCommand;
 import org.lattice.cli.operate.RestoreCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       RestoreCommand.class,
       ReplaceNodeCommand.class,
+      MayStopCommand.class,
       ProceedWithoutCommand.class,
       EndRecoveryCommand.class,
       FinishUpgradeCommand.class,

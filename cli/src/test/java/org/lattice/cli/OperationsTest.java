@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.local.MachineMemory;
 import org.lattice.protocol.proto.ExportProto;
 
 class OperationsTest extends OperationsFixture {
@@ -115,8 +116,11 @@ class OperationsTest extends OperationsFixture {
   void twoNodesGoOnWithoutTheThirdOnlyWhenTold() throws Exception {
     User.Page page = alice.create("alpha.test/forced", "bob@beta.test").type("a").awaitSaved();
     assertThat(on(0, "proceed-without", 2, "--yes").fails()).contains("node 2 is running");
+    assertThat(on(1, "may-stop").succeeds()).contains("nodes 0 and 2 are serving");
     process(2).kill();
+    assertThat(on(1, "may-stop").fails()).contains("node 2 is not serving");
     process(1).kill();
+    MachineMemory.forget(alpha.nodes().get(1).config().paths().data());
     process(1).start();
     await().atMost(User.PATIENCE).until(() -> on(0, "status").output().contains("0 of 3"));
     await().atMost(User.PATIENCE).until(alpha.nodes().get(1).admin()::answers);

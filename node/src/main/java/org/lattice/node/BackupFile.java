@@ -68,12 +68,12 @@ public final class BackupFile {
         };
     Path folder = config.paths().data();
     Path staged = folder.resolve("restoring");
-    try (DataFolder own = NodeData.lock(config, Runnable::run)) {
+    try (DataFolder own = NodeData.lock(config)) {
       delete(staged);
       NodeData.finishMovingAside(folder);
       List<Path> unreadable;
       boolean upgraded;
-      try (DataFolder data = DataFolder.open(staged, Runnable::run)) {
+      try (DataFolder data = DataFolder.openOffline(staged)) {
         Backup.Summary backup =
             Backup.restore(
                 in, data.storage(), keepTokens ? prepare : prepare.andThen(Restore::endTokens));

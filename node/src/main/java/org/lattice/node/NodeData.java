@@ -38,7 +38,7 @@ public final class NodeData {
   /** Locks the folder, and claims it if it is new. */
   public static DataFolder open(NodeConfig config, Executor loop) throws IOException {
     Path folder = config.paths().data();
-    DataFolder data = lock(config, loop);
+    DataFolder data = DataFolder.open(prepare(config), loop);
     try {
       if (config.nodes().size() == 1 && OwnerFile.hasFirstFormat(folder) && hadSiblings(data)) {
         throw new IOException(
@@ -75,11 +75,13 @@ public final class NodeData {
     }
   }
 
-  /**
-   * Locks the folder, unless it is another node's. A new one is readable only by its owner, since
-   * it will hold users' text.
-   */
-  static DataFolder lock(NodeConfig config, Executor loop) throws IOException {
+  /** Locks a stopped node's folder, unless it is another node's. */
+  static DataFolder lock(NodeConfig config) throws IOException {
+    return DataFolder.openOffline(prepare(config));
+  }
+
+  /** A new folder is readable only by its owner, since it will hold users' text. */
+  private static Path prepare(NodeConfig config) throws IOException {
     Path folder = config.paths().data();
     OwnerFile.refuseAnothers(folder, config);
     if (!Files.isDirectory(folder)) {
@@ -87,14 +89,14 @@ public final class NodeData {
       Files.setPosixFilePermissions(folder, PRIVATE);
       Folders.sync(folder.toAbsolutePath().resolveSibling(""));
     }
-    return DataFolder.open(folder, loop);
+    return folder;
   }
 
   /**
    * Empties a stopped node without deleting anything. Returns where its data went, if it had any.
    */
   public static Optional<Path> setAside(NodeConfig config) throws IOException {
-    try (DataFolder _ = lock(config, Runnable::run)) {
+    try (DataFolder _ = lock(config)) {
       finishMovingAside(config.paths().data());
       return moveAside(config.paths().data());
     }

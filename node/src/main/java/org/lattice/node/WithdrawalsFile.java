@@ -45,7 +45,7 @@ final class WithdrawalsFile {
     }
     for (Path old : olds) {
       Keyring keyring = FileKeyring.open(config.paths().keys());
-      try (DataFolder aside = old.equals(folder) ? null : DataFolder.open(old, Runnable::run);
+      try (DataFolder aside = old.equals(folder) ? null : DataFolder.openOffline(old);
           Leftovers leftovers = new Leftovers(requireNonNullElse(aside, own).storage())) {
         leftovers.open();
         Findings found = search.in(leftovers, keyring);

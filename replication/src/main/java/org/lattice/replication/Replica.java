@@ -20,7 +20,9 @@ import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.copy.Need;
 import org.lattice.replication.copy.Rebuild;
+import org.lattice.replication.log.Voucher;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
+import org.lattice.replication.proto.ReplicationProto.Vouched;
 import org.lattice.replication.scope.Heritage;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * One node's copy of the replicated log. It opens and closes the store, and is used on the loop.
  *
  * <p>It has one way to handle trouble: close the state machine and start over from the disk, as a
- * new process would.
+ * new process would after a reboot.
  *
  * <ul>
  *   <li><b>Opening</b> reads the disk, and leads to running.
@@ -79,6 +81,9 @@ public final class Replica implements ReplicatedLog {
   private long lastTerm;
   private boolean warnedOfMessage;
 
+  /** An earlier process left a voucher. This one is deaf until it knows whose life it leads. */
+  private boolean mayResume;
+
   public Replica(ReplicaSettings settings, Loop loop, Siblings siblings, Storage storage) {
     this(settings, loop, siblings, storage, null);
   }
@@ -107,7 +112,9 @@ public final class Replica implements ReplicatedLog {
     checkState(this.machine == null, "the log has been started already");
     this.machine = machine;
     world.siblings().listen(new Inbox());
-    open();
+    mayResume =
+        heritage == null && settings.nodeCount() > 1 && Voucher.isIn(world.storage().memory());
+    open(mayResume ? begin() : startOver());
   }
 
   @Override
@@ -204,13 +211,19 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void open() {
-    Scope life = startOver();
+    open(startOver());
+  }
+
+  private void open(Scope life) {
     long seed = life.random().nextLong();
     afterWrites(
         life,
         () -> opening.openAll(life, settings.segmentBytes(), seed),
         () -> {
           state = "opening";
+          if (mayResume) {
+            resume(life, opening.recovered());
+          }
           running =
               new Running(
                   life,
@@ -223,6 +236,19 @@ public final class Replica implements ReplicatedLog {
                   });
           running.start();
         });
+  }
+
+  private void resume(Scope life, Running.Recovered disk) {
+    mayResume = false;
+    Voucher voucher = new Voucher(life, disk.state(), disk.log());
+    Vouched.Life earlier = voucher.redeem();
+    if (earlier != null) {
+      LOG.info("The disk holds all that the last process promised, so this node is still proven");
+      life.resume(earlier);
+    } else {
+      LOG.warn("The disk is not as the last process left it, so this node must catch up first");
+      voucher.withdraw();
+    }
   }
 
   /**
@@ -279,6 +305,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void giveWay() {
+    if (scope.isTentative()) {
+      LOG.warn("Starting over, because another process has run as this node since the last one");
+      open();
+      return;
+    }
     leave();
     state = "another machine runs as node " + settings.node() + " too; stop one of them";
     LOG.error("Starting over, because {}", state);
@@ -305,6 +336,10 @@ public final class Replica implements ReplicatedLog {
 
   private Scope startOver() {
     leave();
+    return begin();
+  }
+
+  private Scope begin() {
     Scope life = new Scope(world, this::recover, heritage);
     heritage = null;
     scope = life;
@@ -314,6 +349,11 @@ public final class Replica implements ReplicatedLog {
   }
 
   private void leave() {
+    mayResume = false;
+    Voucher.erase(world.storage().memory());
+    if (scope.isTentative()) {
+      scope.forgetSiblings();
+    }
     rebuild = null;
     if (running != null) {
       lastTerm = running.member().term();
@@ -337,15 +377,18 @@ public final class Replica implements ReplicatedLog {
         }
         return;
       }
+      if (mayResume) {
+        return;
+      }
       boolean counts = scope.admit(peer, message);
       scope.run(
           () -> {
             if (message.hasSuperseded()) {
-              if (message.getSuperseded().getLife() == scope.life()) {
+              if (scope.isMeantBy(message.getSuperseded())) {
                 scope.end(Replica.this::giveWay);
               }
             } else if (!counts) {
-              scope.dismiss(peer, message.getLife());
+              scope.dismiss(peer, message);
             } else if (running != null && running.mayHaveForkedFrom(peer, message)) {
               LOG.warn("Starting over, because node {} has gone on without this one", peer);
               scope.end(Replica.this::open);

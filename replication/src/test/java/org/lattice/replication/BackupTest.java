@@ -82,8 +82,8 @@ class BackupTest {
 
   @Test
   void oneRestoredNodeDoesNotOverruleTwoThatHoldData() throws IOException {
-    domain.restart(0);
-    domain.restart(2);
+    domain.reboot(0);
+    domain.reboot(2);
     SimulatedStorage disk = domain.emptyDisk();
     restore(file, disk, 7);
     domain.startStranger(1, disk, domain.history.copyUpTo(backedUpIndex));
@@ -133,7 +133,7 @@ class BackupTest {
 
   private void restartAll() {
     for (int node = 0; node < 3; node++) {
-      domain.restart(node);
+      domain.reboot(node);
     }
   }
 

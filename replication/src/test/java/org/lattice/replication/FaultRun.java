@@ -1,5 +1,6 @@
 package org.lattice.replication;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.time.Duration;
@@ -24,6 +25,8 @@ final class FaultRun {
     POWER_LOSS,
     POWER_LOSS_EVERYWHERE,
     BOUNCE,
+    CRASH,
+    CRASH_EVERYWHERE,
     PAUSE,
     ONE_WAY_CUT,
     ISOLATION,
@@ -36,6 +39,7 @@ final class FaultRun {
     STEP_DOWN,
     COPY_DISK,
     OLD_DISK,
+    JUST_OLD_DISK,
     EMPTY_DISK,
     DAMAGED_LOG,
     DAMAGED_STORE,
@@ -48,7 +52,9 @@ final class FaultRun {
     PASSING_STORE_ERRORS,
     PASSING_DISK_ERRORS,
     LONE_RESTORE,
-    UNUSED_OVERRIDE
+    UNUSED_OVERRIDE,
+    OVERRIDE,
+    OLD_MACHINE
   }
 
   record Outcome(long entries, long barriers, long badDisks, long events) {
@@ -204,6 +210,17 @@ final class FaultRun {
                     && bad != lost
                     && domain.disks.get(bad).disk().hasLostSector()
                     && domain.state(bad).startsWith("waiting for a sibling's store")));
+    if (bad == NOBODY && openings().equals(openings)) {
+      restartASurvivorOf(lost);
+    }
+  }
+
+  private void restartASurvivorOf(int lost) {
+    awaitMoment();
+    int node = (lost + random.nextInt(1, 3)) % 3;
+    inject(Fault.CRASH, node);
+    CheckedMachine machine = domain.node(node).machine();
+    domain.await("a restarted node beside a lost one", machine::isServing);
   }
 
   private List<Integer> openings() {
@@ -240,6 +257,17 @@ final class FaultRun {
         domain.losePower(node);
         restart(node, disk);
       }
+      case CRASH -> restart(node, disk);
+      case CRASH_EVERYWHERE -> {
+        for (int each = 0; each < nodeCount; each++) {
+          restart(each, domain.disks.get(each));
+        }
+      }
+      case JUST_OLD_DISK -> {
+        copies.set(node, disk.copy());
+        awaitMoment();
+        spoil(Fault.OLD_DISK, node);
+      }
       case PAUSE -> domain.node(node).process().pause();
       case ONE_WAY_CUT -> domain.network.cut(random.nextInt(nodeCount), node);
       case LINK_CUT -> {
@@ -272,12 +300,64 @@ final class FaultRun {
           failReadsBehindTheBackOf(node, mishap == Mishap.PASSING_DISK_ERRORS);
       case LONE_RESTORE -> restoreAlone(node);
       case UNUSED_OVERRIDE -> {
-        domain.nodes.forEach(each -> domain.kill(each.number()));
+        domain.nodes.forEach(each -> domain.losePower(each.number()));
         mend(node);
         override(node, (node + 1) % 3);
         domain.kill(node);
       }
+      case OVERRIDE -> goOnWithout(node);
+      case OLD_MACHINE -> bringBackOldMachine(node);
     }
+  }
+
+  /** No disk is old, so an override loses nothing, whichever processes restart meanwhile. */
+  private void goOnWithout(int lost) {
+    expectRecovery();
+    int rebooted = (lost + random.nextInt(1, 3)) % 3;
+    int other = 3 - lost - rebooted;
+    domain.kill(lost);
+    inject(Fault.BOUNCE, rebooted);
+    domain.runFor(3000);
+    int size = domain.history.size();
+    for (int crashes = random.nextInt(3); crashes > 0; crashes--) {
+      command(random.nextBoolean() ? rebooted : other, lost);
+      awaitMoment();
+      inject(Fault.CRASH, random.nextBoolean() ? rebooted : other);
+      domain.runFor(random.nextInt(2000));
+    }
+    for (int tries = 0; tries < 20 && domain.history.size() == size; tries++) {
+      command(random.nextBoolean() ? rebooted : other, lost);
+      domain.runFor(3000);
+    }
+    verify(domain.history.size() > size, "the override had no effect: %s", domain);
+    inject(Fault.CRASH, random.nextBoolean() ? rebooted : other);
+  }
+
+  /**
+   * A stopped machine is replaced, or its memory and disk are saved. It comes back as it was, when
+   * only its successor and one sibling hold the last entries, and that sibling is out of reach.
+   */
+  private void bringBackOldMachine(int node) {
+    expectRecovery();
+    domain.kill(node);
+    SimulatedStorage old = domain.snapshot(node);
+    switch (random.nextInt(3)) {
+      case 0 -> restart(node, domain.emptyDisk());
+      case 1 -> domain.reboot(node);
+      default -> restart(node, domain.disks.get(node));
+    }
+    expectRecovery();
+    int behind = (node + random.nextInt(1, 3)) % 3;
+    domain.network.isolate(behind);
+    domain.runFor(random.nextInt(4000));
+    domain.losePower(node);
+    if (random.nextBoolean()) {
+      inject(Fault.CRASH, behind);
+    }
+    domain.network.heal();
+    domain.network.isolate(3 - node - behind);
+    restart(node, old);
+    domain.runFor(random.nextInt(8000));
   }
 
   /** One node falls behind, and then the reads of the other two fail, each for its own while. */
@@ -319,7 +399,7 @@ final class FaultRun {
     domain.kill(lost);
     domain.kill(node);
     domain.taps.set(node, new Tap());
-    domain.startStranger(node, restored, backedUp);
+    domain.startStranger(node, restored.withMemoryOf(domain.disks.get(node)), backedUp);
     override(random.nextBoolean() ? node : intact, lost);
     domain.kill(intact);
     restart(node, domain.emptyDisk());
@@ -327,12 +407,18 @@ final class FaultRun {
 
   private void override(int commanded, int lost) {
     domain.runFor(3000);
+    if (command(commanded, lost)) {
+      domain.runFor(random.nextInt(5000));
+    }
+  }
+
+  private boolean command(int commanded, int lost) {
     try {
       domain.node(commanded).log().proceedWithout(lost);
+      return true;
     } catch (IllegalStateException refused) {
-      return;
+      return false;
     }
-    domain.runFor(random.nextInt(5000));
   }
 
   /** The node runs on until it meets the sector, which a restart makes it do at once. */
@@ -362,7 +448,9 @@ final class FaultRun {
     }
     bad = node;
     badDisks++;
-    domain.losePower(node);
+    if (random.nextBoolean()) {
+      domain.losePower(node);
+    }
     SimulatedStorage disk = domain.disks.get(node).copy();
     switch (fault) {
       case OLD_DISK -> disk = copies.get(node).copy();
@@ -370,7 +458,8 @@ final class FaultRun {
       case DAMAGED_LOG -> disk.disk().damage(random);
       default -> disk.store().damage(random);
     }
-    restart(node, disk);
+    barriers += domain.node(node).machine().barriersRun;
+    domain.swapDisk(node, disk);
   }
 
   private void restart(int node, SimulatedStorage disk) {

@@ -79,7 +79,7 @@ class OperatorSlipTest {
     ALL.forEach(domain::kill);
     restore(0);
     proceedWithout(2, 0);
-    domain.restart(1);
+    domain.reboot(1);
     domain.runFor(10_000);
     assertThat(domain.leader()).isEmpty();
     assertThat(domain.state(0)).contains("only node [0] was restored");
@@ -89,9 +89,9 @@ class OperatorSlipTest {
   void aNodeWhoseReadFailsDoesNotTakeALoneRestore() {
     ALL.forEach(domain::kill);
     restore(0);
-    domain.restart(2);
+    domain.reboot(2);
     domain.disks.get(1).store().setReadsFail(true);
-    domain.restart(1);
+    domain.reboot(1);
     domain.runFor(5000);
     domain.disks.get(1).store().setReadsFail(false);
     domain.runFor(20_000);
@@ -105,8 +105,8 @@ class OperatorSlipTest {
     disk.disk().list().forEach(disk.disk()::delete);
     domain.taps.set(0, new Tap());
     domain.startStranger(0, disk, domain.history.copyUpTo(backedUp));
-    domain.restart(1);
-    domain.restart(2);
+    domain.reboot(1);
+    domain.reboot(2);
     domain.runFor(10_000);
     assertThat(ALL).allMatch(node -> domain.state(node).contains("only node [0] was restored"));
 
@@ -143,8 +143,8 @@ class OperatorSlipTest {
     domain.disks.forEach(OperatorSlipTest::forgetOrigin);
     domain.taps.set(0, new Tap());
     domain.startStranger(0, domain.disks.get(0), trial.history);
-    domain.restart(1);
-    domain.restart(2);
+    domain.reboot(1);
+    domain.reboot(2);
     domain.runFor(10_000);
     assertThat(ALL).allMatch(n -> domain.state(n).contains("nodes [0] and [1, 2] hold different"));
 
@@ -166,7 +166,7 @@ class OperatorSlipTest {
       boolean keepsRunning, int edits) {
     restoreAll();
     domain.kill(0);
-    domain.restart(1);
+    domain.reboot(1);
     proceedWithout(0, 1);
     domain.commitEverywhere(30);
 
@@ -185,7 +185,7 @@ class OperatorSlipTest {
     domain.runFor(1000);
     domain.network.heal();
     if (!keepsRunning) {
-      domain.restart(2);
+      domain.reboot(2);
     }
     domain.runFor(10_000);
     assertThat(domain.state(2))
@@ -218,7 +218,7 @@ class OperatorSlipTest {
     ALL.forEach(domain::kill);
     restore(0);
     restore(1);
-    domain.restart(2);
+    domain.reboot(2);
     domain.runFor(10_000);
 
     assertThat(domain.leader()).isEmpty();
@@ -232,7 +232,7 @@ class OperatorSlipTest {
     ALL.forEach(domain::kill);
     restore(0);
     restore(1);
-    domain.restart(2);
+    domain.reboot(2);
     domain.runFor(10_000);
     assertThat(domain.leader()).isEmpty();
     assertThat(ALL).allMatch(node -> domain.state(node).contains("only nodes [0, 1] were"));
@@ -246,14 +246,14 @@ class OperatorSlipTest {
   void aNodeLeftOutOfARestoreIsNotNamedAsTheRestoredOne() {
     for (int overrides = 0; overrides < 2; overrides++) {
       domain.kill(0);
-      domain.restart(1);
+      domain.reboot(1);
       proceedWithout(0, 1);
       domain.commitEverywhere(1);
     }
     ALL.forEach(domain::kill);
     restore(0);
     restore(1);
-    domain.restart(2);
+    domain.reboot(2);
     domain.runFor(10_000);
     assertThat(ALL).allMatch(node -> domain.state(node).contains("only nodes [0, 1] were"));
   }
@@ -261,10 +261,10 @@ class OperatorSlipTest {
   @Test
   void anOverrideThatNeverTookEffectIsForgotten() {
     ALL.forEach(domain::kill);
-    domain.restart(0);
+    domain.reboot(0);
     proceedWithout(2, 0);
     domain.runFor(1000);
-    ALL.forEach(domain::restart);
+    ALL.forEach(domain::reboot);
     expectAllOf(25);
     assertThat(domain.node(0).log().status().era()).isZero();
   }
@@ -274,12 +274,12 @@ class OperatorSlipTest {
     for (int steps = 0; steps < 150; steps += 3) {
       int entries = domain.history.size();
       ALL.forEach(domain::kill);
-      domain.restart(0);
-      domain.restart(1);
+      domain.reboot(0);
+      domain.reboot(1);
       proceedWithout(2, steps % 2);
       long end = domain.scheduler.eventsRun() + steps;
       domain.await("the interruption", () -> domain.scheduler.eventsRun() >= end);
-      ALL.forEach(domain::restart);
+      ALL.forEach(domain::reboot);
       expectAllOf(entries);
     }
   }
@@ -295,7 +295,7 @@ class OperatorSlipTest {
     domain.history.rollBackTo(common);
     domain.restart(0, domain.emptyDisk());
     proceedWithout(2, 0);
-    domain.restart(1);
+    domain.reboot(1);
     domain.commitEverywhere(40);
     assertThat(domain.node(1).log().status().era()).isEqualTo(2);
 

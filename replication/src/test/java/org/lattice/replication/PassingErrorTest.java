@@ -33,7 +33,7 @@ class PassingErrorTest {
 
   private void restartAll() {
     domain.network.heal();
-    List.of(0, 1, 2).forEach(domain::restart);
+    List.of(0, 1, 2).forEach(domain::reboot);
   }
 
   private void expectNothingLost() {

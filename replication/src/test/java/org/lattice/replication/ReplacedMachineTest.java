@@ -43,7 +43,7 @@ class ReplacedMachineTest {
   @ValueSource(booleans = {false, true})
   void itDoesNotVoteWithoutWhatItsSuccessorHeld(boolean siblingHasRestarted) {
     if (siblingHasRestarted) {
-      domain.restart(other);
+      domain.reboot(other);
       domain.commitEverywhere(0);
     }
     domain.network.isolate(other);
@@ -72,7 +72,7 @@ class ReplacedMachineTest {
     domain.network.cut(replaced, leader);
     wakeTheOldMachine();
     domain.network.clog(leader, other, Duration.ofSeconds(1));
-    domain.restart(other);
+    domain.reboot(other);
 
     awaitItsGivingWay();
 

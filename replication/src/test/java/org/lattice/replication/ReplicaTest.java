@@ -142,7 +142,7 @@ class ReplicaTest {
     domain.runFor(5000);
     assertThat(status(follower).serving()).isFalse();
     domain.network.heal();
-    domain.restart(follower);
+    domain.reboot(follower);
     domain.converge();
     assertThat(status(leader).term()).isEqualTo(term);
   }
@@ -274,7 +274,7 @@ class ReplicaTest {
   void theLogStaysShortWhileEveryNodeKeepsUp() {
     for (int round = 0; round < 4; round++) {
       domain.commit(5000, 10);
-      domain.restart(domain.awaitLeader());
+      domain.reboot(domain.awaitLeader());
       domain.converge();
     }
     assertThat(domain.nodes)
@@ -286,7 +286,7 @@ class ReplicaTest {
     for (int restart = 0; restart < 100; restart++) {
       domain.commit(10, 200);
       domain.disks.get(follower).store().flush();
-      domain.restart(follower);
+      domain.reboot(follower);
       domain.converge();
     }
     Disk disk = domain.disks.get(follower).disk();
@@ -299,7 +299,7 @@ class ReplicaTest {
     domain.kill(follower);
     domain.runFor(20_000);
     domain.commit(70, 1000);
-    domain.restart(follower);
+    domain.reboot(follower);
     domain.converge();
     assertThat(domain.node(follower).machine().openings).isEqualTo(1);
   }
@@ -309,7 +309,7 @@ class ReplicaTest {
     domain.kill(follower);
     domain.runFor(20_000);
     domain.commit(1000, 200);
-    domain.restart(follower);
+    domain.reboot(follower);
     domain.await(
         "a rebuild", () -> status(follower).state().startsWith("rebuilding from node " + other));
     domain.converge();
@@ -325,7 +325,7 @@ class ReplicaTest {
       long crashAt = domain.scheduler.eventsRun() + steps;
       domain.await("the crash", () -> domain.scheduler.eventsRun() >= crashAt);
       domain.losePower(follower);
-      domain.restart(follower);
+      domain.reboot(follower);
       domain.converge();
     }
     assertThat(domain.node(follower).machine().applied()).isEqualTo(domain.history.lastIndex());
@@ -340,13 +340,13 @@ class ReplicaTest {
     // The leader is heard just long enough to report its term.
     domain.node(leader).process().pause();
     domain.restart(follower, old);
-    domain.restart(leader);
+    domain.reboot(leader);
     domain.await("reports", () -> !status(follower).state().matches("opening|waiting.*"));
     domain.kill(leader);
     domain.runFor(10_000);
     assertThat(domain.leader()).isEmpty();
     assertThat(status(follower).state()).contains("needs all three");
-    domain.restart(leader);
+    domain.reboot(leader);
     domain.converge();
     assertThat(domain.awaitLeader()).isEqualTo(leader);
   }
@@ -377,15 +377,15 @@ class ReplicaTest {
   @Test
   void twoRestartedNodesWaitForTheThirdUntilAnOperatorExcusesIt() {
     domain.nodes.forEach(node -> domain.losePower(node.number()));
-    domain.restart(follower);
-    domain.restart(other);
+    domain.reboot(follower);
+    domain.reboot(other);
     domain.runFor(10_000);
     assertThat(status(follower).state()).isEqualTo("waiting to hear from node " + leader);
     domain.node(follower).log().proceedWithout(leader);
     domain.commit(5, 100);
     domain.converge();
 
-    domain.restart(other);
+    domain.reboot(other);
     domain.runFor(10_000);
     assertThat(status(other).state()).isEqualTo("waiting to hear from node " + leader);
   }

@@ -71,6 +71,27 @@ final class SimulatedDomain {
     disks.get(node).losePower();
   }
 
+  /** Without its memory, though the disk loses nothing. */
+  void reboot(int node) {
+    kill(node);
+    disks.get(node).withMemoryOf(emptyDisk());
+    restart(node);
+  }
+
+  /** The process restarts on another disk, in a machine that stays up. */
+  void swapDisk(int node, SimulatedStorage disk) {
+    kill(node);
+    disks.set(node, disk.withMemoryOf(disks.get(node)));
+    taps.set(node, taps.get(node).afterSwap());
+    restart(node);
+  }
+
+  /** The disk and the memory of a node's machine, as they are now. */
+  SimulatedStorage snapshot(int node) {
+    return disks.get(node).copy().withMemoryOf(disks.get(node));
+  }
+
+  /** The process alone, on a machine that stays up. */
   void restart(int node) {
     kill(node);
     nodes.set(node, boot(node, history));

@@ -42,7 +42,7 @@ class StorageFaultTest {
     domain.runFor(100);
     domain.kill(0);
     domain.disks.getFirst().setFull(false);
-    domain.restart(0);
+    domain.reboot(0);
     domain.converge();
     assertThat(domain.history.size()).isEqualTo(10);
   }
@@ -57,7 +57,7 @@ class StorageFaultTest {
     assertThat(domain.node(0).machine().openings).isEqualTo(2);
 
     domain.losePower(0);
-    domain.restart(0);
+    domain.reboot(0);
 
     domain.converge();
     assertThat(domain.node(0).machine().applied()).isEqualTo(domain.history.lastIndex());
@@ -70,7 +70,7 @@ class StorageFaultTest {
     domain.converge();
     domain.kill(1);
     damageALength(domain.disks.get(1));
-    domain.restart(1);
+    domain.reboot(1);
     domain.converge();
     assertThat(domain.node(1).machine().applied()).isEqualTo(domain.history.lastIndex());
   }
@@ -82,7 +82,7 @@ class StorageFaultTest {
     domain.kill(0);
     damageALength(domain.disks.getFirst());
     for (int attempt = 0; attempt < 2; attempt++) {
-      domain.restart(0);
+      domain.reboot(0);
       assertThatThrownBy(() -> domain.runFor(1000))
           .hasMessageContaining("log file segment-0 has a damaged record at byte 80");
     }
@@ -124,8 +124,8 @@ class StorageFaultTest {
     domain.runFor(20_000);
     assertThat(domain.node(0).log().status().state()).contains("checksum mismatch");
     assertThat(disk.store().isDamaged()).isTrue();
-    domain.restart(1);
-    domain.restart(2);
+    domain.reboot(1);
+    domain.reboot(2);
     domain.converge();
   }
 
@@ -140,7 +140,7 @@ class StorageFaultTest {
           domain.taps.get(1).loseTerm();
         }
 
-        domain.restart(1);
+        domain.reboot(1);
         domain.commit(100, 100);
         domain.converge();
 
@@ -166,7 +166,7 @@ class StorageFaultTest {
     domain.commit(100, 100);
 
     domain.disks.forEach(disk -> disk.disk().setReadsFail(true));
-    IntStream.range(0, nodeCount).forEach(domain::restart);
+    IntStream.range(0, nodeCount).forEach(domain::reboot);
     domain.runFor(25_000);
     assertThat(domain.node(0).log().status().state()).contains("Input/output error");
     domain.disks.forEach(disk -> disk.disk().setReadsFail(false));

@@ -3,13 +3,19 @@ package org.lattice.replication;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 
-/** Watches what the processes on one disk send: a restart must never take their term back. */
+/**
+ * Watches what the processes on one disk send: a restart must never take their term back. Nor may a
+ * life that is resumed on another disk.
+ */
 final class Tap {
+  private final Map<Long, Integer> termsOfLives = new HashMap<>();
   private int highestTerm;
   private boolean termLost;
   private IntConsumer disconnect = _ -> {};
@@ -44,6 +50,13 @@ final class Tap {
     };
   }
 
+  /** For another disk in the same machine. */
+  Tap afterSwap() {
+    Tap next = new Tap();
+    next.termsOfLives.putAll(termsOfLives);
+    return next;
+  }
+
   void disconnect(int node) {
     disconnect.accept(node);
   }
@@ -67,6 +80,10 @@ final class Tap {
           termLost = false;
         }
         highestTerm = message.getTerm();
+        verify(
+            termsOfLives.merge(message.getLife(), highestTerm, Math::max) == highestTerm,
+            "a life went back to term %s",
+            highestTerm);
       }
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);

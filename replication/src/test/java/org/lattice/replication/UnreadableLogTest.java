@@ -34,7 +34,7 @@ class UnreadableLogTest {
   }
 
   private static void expectItToKeepItsLog(SimulatedDomain domain, Runnable errorPasses) {
-    ALL.forEach(domain::restart);
+    ALL.forEach(domain::reboot);
     domain.runFor(30_000);
     assertThat(domain.leader()).isEmpty();
 
@@ -117,7 +117,7 @@ class UnreadableLogTest {
       for (int page : List.of(0, 4096)) {
         SimulatedDomain domain = whole();
         lose(domain, name, page, page + 4096);
-        ALL.forEach(domain::restart);
+        ALL.forEach(domain::reboot);
         domain.commitEverywhere(1);
       }
     }
@@ -127,7 +127,7 @@ class UnreadableLogTest {
   void aLogThatIsLostAltogetherIsRepairedWhileBothSiblingsAreProven() {
     SimulatedDomain domain = whole();
     domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
-    domain.restart(0);
+    domain.reboot(0);
     domain.commitEverywhere(1);
   }
 
@@ -135,7 +135,7 @@ class UnreadableLogTest {
   void aLogThatIsLostAltogetherIsRepairedAfterAllThreeHaveRestarted() {
     SimulatedDomain domain = whole();
     domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
-    ALL.forEach(domain::restart);
+    ALL.forEach(domain::reboot);
     domain.runFor(120_000);
     assertThat(domain.leader()).isPresent();
     domain.commitEverywhere(1);
@@ -153,7 +153,7 @@ class UnreadableLogTest {
       domain.disks.forEach(SimulatedStorage::losePower);
       domain.taps.get(0).loseTerm();
       domain.disks.getFirst().disk().list().forEach(name -> lose(domain, name, 0, 1 << 20));
-      ALL.forEach(domain::restart);
+      ALL.forEach(domain::reboot);
       domain.commitEverywhere(1);
     }
   }
@@ -201,7 +201,7 @@ class UnreadableLogTest {
     domain.taps.get(holder).loseTerm();
     domain.disks.get(holder).disk().setReadsFail(true);
 
-    ALL.forEach(domain::restart);
+    ALL.forEach(domain::reboot);
     domain.scheduler.runUntil(
         () -> domain.disks.get(holder).disk().list().contains("lacking"), Duration.ofSeconds(30));
     assertThat(domain.disks.get(holder).disk().list()).doesNotContain("lacking");

@@ -3,6 +3,7 @@ package org.lattice.cli.operate;
 import java.io.IOException;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.AdminClient;
+import org.lattice.replication.copy.Rebuild;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -11,7 +12,9 @@ import picocli.CommandLine.Parameters;
     name = "proceed-without",
     description = "Let two nodes go on although the third cannot vouch for their disks.")
 public final class ProceedWithoutCommand extends DomainCommand {
-  @Parameters(paramLabel = "NODE", description = "The number of the lost node.")
+  @Parameters(
+      paramLabel = "NODE",
+      description = "The number of the node that is lost or rebuilding.")
   private int lost;
 
   @Option(names = "--yes", description = "Accept the risk, which is explained without this.")
@@ -23,7 +26,8 @@ public final class ProceedWithoutCommand extends DomainCommand {
     if (count == 1 || lost < 0 || lost >= count) {
       throw new IOException("the lost node must be 0, 1 or 2, in a domain of three");
     }
-    if (AdminClient.of(config, lost).answers()) {
+    AdminClient absent = AdminClient.of(config, lost);
+    if (absent.answers() && !Rebuild.isDescribedBy(absent.status().state())) {
       throw new IOException("node " + lost + " is running; lattice status says what it waits for");
     }
     if (!accepted) {

@@ -18,6 +18,7 @@ final class TimedCommits {
         new CustomSyncDisk(real.disk(), _ -> {}),
         real.beside(),
         real.store(),
+        real.memory(),
         new TimedWorker(loop, commitNanos),
         real.background());
   }

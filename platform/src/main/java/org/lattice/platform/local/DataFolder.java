@@ -17,21 +17,28 @@ import org.rocksdb.RocksDB;
 /** A node's data: {@code log/}, {@code store/} and a lock that keeps other processes out. */
 public final class DataFolder implements AutoCloseable {
   private final FileChannel lock;
+  private final MachineMemory memory;
   private final ThreadWorker urgent;
   private final ThreadWorker background;
   private final ThreadWorker encoder;
   private final RocksStore store;
   private final Storage storage;
 
-  private DataFolder(Path folder, FileChannel lock, Executor loop) {
+  private DataFolder(Path folder, FileChannel lock, MachineMemory memory, Executor loop) {
     this.lock = lock;
+    this.memory = memory;
     urgent = new ThreadWorker("log-writer", NORM_PRIORITY, loop);
     background = new ThreadWorker("storage", NORM_PRIORITY, loop);
     encoder = new ThreadWorker("encoder", MIN_PRIORITY, loop);
     store = new RocksStore(folder.resolve("store"));
     storage =
         new Storage(
-            new FileDisk(folder.resolve("log")), new FileDisk(folder), store, urgent, background);
+            new FileDisk(folder.resolve("log")),
+            new FileDisk(folder),
+            store,
+            memory.bytes(),
+            urgent,
+            background);
   }
 
   /**
@@ -44,11 +51,21 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Opens a folder, creating it if need be.
+   * Opens a folder for a node to run on, creating it if need be.
    *
    * @param loop takes tasks for the node's loop from any thread
    */
   public static DataFolder open(Path folder, Executor loop) throws IOException {
+    FileChannel lock = lock(folder);
+    return new DataFolder(folder, lock, MachineMemory.of(folder), loop);
+  }
+
+  /** The same, for a caller that only reads or prepares it, and has no loop. */
+  public static DataFolder openOffline(Path folder) throws IOException {
+    return new DataFolder(folder, lock(folder), MachineMemory.ofProcess(), Runnable::run);
+  }
+
+  private static FileChannel lock(Path folder) throws IOException {
     Files.createDirectories(folder.resolve("log"));
     Files.createDirectories(folder.resolve("store"));
     Folders.sync(folder);
@@ -57,7 +74,7 @@ public final class DataFolder implements AutoCloseable {
       lock.close();
       throw new IOException(folder + " is in use by another process");
     }
-    return new DataFolder(folder, lock, loop);
+    return lock;
   }
 
   public Storage storage() {
@@ -81,6 +98,7 @@ public final class DataFolder implements AutoCloseable {
     background.close();
     encoder.close();
     storage.store().close();
+    memory.close();
     lock.close();
   }
 }

@@ -64,7 +64,7 @@ public final class ShardFolders {
       }
       Files.createDirectories(staged);
       parent.linkStoreInto(staged);
-      try (DataFolder made = DataFolder.open(staged, Runnable::run)) {
+      try (DataFolder made = DataFolder.openOffline(staged)) {
         prepare.accept(made.storage());
       }
       boolean named = name(staged, target);

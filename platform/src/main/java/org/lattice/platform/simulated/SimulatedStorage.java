@@ -1,5 +1,6 @@
 package org.lattice.platform.simulated;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +24,7 @@ public final class SimulatedStorage {
   private final MemoryDisk beside;
   private final MemoryStore store;
   private final SortedMap<Integer, SimulatedStorage> shards = new TreeMap<>();
+  private byte[] memory = new byte[Storage.MEMORY_BYTES];
   private long maxJobNanos = 600_000;
   private boolean full;
 
@@ -50,6 +52,7 @@ public final class SimulatedStorage {
         new CustomSyncDisk(disk, this::sync),
         beside,
         store,
+        ByteBuffer.wrap(memory),
         new SlowWorker(process, true),
         new SlowWorker(process, false));
   }
@@ -90,11 +93,25 @@ public final class SimulatedStorage {
     shards.put(shard, storage);
   }
 
-  /** Loses or tears unsynced writes. End the process first. */
+  /** Loses the memory, and loses or tears unsynced writes. End the process first. */
   public void losePower() {
+    memory = new byte[Storage.MEMORY_BYTES];
     disk.losePower(scheduler.random());
     beside.losePower(scheduler.random());
     shards.values().forEach(SimulatedStorage::losePower);
+  }
+
+  /** Puts this disk into the other's machine, as that is now. Returns this. */
+  public SimulatedStorage withMemoryOf(SimulatedStorage other) {
+    memory = other.memory.clone();
+    shards.forEach(
+        (number, shard) -> {
+          SimulatedStorage its = other.shards.get(number);
+          if (its != null) {
+            shard.withMemoryOf(its);
+          }
+        });
+    return this;
   }
 
   public void setFull(boolean full) {
@@ -111,7 +128,7 @@ public final class SimulatedStorage {
     shards.values().forEach(shard -> shard.setLatency(max));
   }
 
-  /** A copy, to be mounted later as an old disk. */
+  /** A copy without the memory, to be mounted later as an old disk. */
   public SimulatedStorage copy() {
     return copy(scheduler);
   }

@@ -35,6 +35,8 @@ import org.lattice.replication.scope.Scope;
  * marked as lacking until it is proven, so that neither does the same.
  */
 public final class Rebuild {
+  private static final String WAITING = "waiting for a sibling's store";
+  private static final String COPYING = "rebuilding from";
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(250);
   private static final long LONGEST_RETRY_NANOS = SECONDS.toNanos(2);
   private static final long OFFER_PATIENCE_NANOS = SECONDS.toNanos(3);
@@ -90,13 +92,19 @@ public final class Rebuild {
     return refusals > 2;
   }
 
+  /** Whether a node's state, as an operator sees it, is one that {@link #describe} gives. */
+  public static boolean isDescribedBy(String state) {
+    return state.startsWith(WAITING) || state.startsWith(COPYING);
+  }
+
   public String describe() {
     if (!hasDonor()) {
-      return "waiting for a sibling's store, because " + need.reason();
+      return WAITING + ", because " + need.reason();
     }
     return String.format(
         Locale.ROOT,
-        "rebuilding from node %d: %.0f of about %.0f MB",
+        "%s node %d: %.0f of about %.0f MB",
+        COPYING,
         transfer.donor,
         transfer.receivedBytes / 1e6,
         Math.max(transfer.receivedBytes, transfer.estimatedBytes) / 1e6);
@@ -105,7 +113,7 @@ public final class Rebuild {
   public void receive(int peer, Envelope message) {
     if (report != null && message.hasProbe()) {
       Envelope.Builder answer = report.toBuilder();
-      answer.getReportBuilder().setNonce(message.getProbe().getNonce());
+      answer.getReportBuilder().setNonce(message.getProbe().getNonce()).setRebuilding(true);
       scope.send(peer, answer);
     } else if (report != null && message.getAppend().getHeartbeat()) {
       scope.send(peer, report.toBuilder().setRebuilding(Rebuilding.getDefaultInstance()));

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.replication.log.DiskLog;
 import org.lattice.replication.log.NodeState;
+import org.lattice.replication.log.Voucher;
 import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
@@ -60,7 +61,7 @@ public final class Member {
     this.scope = scope;
     this.owner = owner;
     core = new RaftCore(scope.node(), scope.peers().size() + 1, state, log);
-    parts = new Parts(scope, state, log, core);
+    parts = new Parts(scope, state, log, core, new Voucher(scope, state, log));
     standing = new Standing(parts);
     election = new Election(parts, standing, this::advance, owner::seemsCutOff);
     barriers =
@@ -107,13 +108,13 @@ public final class Member {
     return standing.isProven();
   }
 
-  /** Whether this node is proven, and the entry was not yet committed when it started. */
+  /** Whether this node is proven, and the entry was not yet committed when its process started. */
   public boolean isProvenBefore(long index) {
-    return standing.isProven() && standing.proofIndex() < index;
+    return standing.hasProof() && standing.proofIndex() < index;
   }
 
   public boolean isServing() {
-    return standing.isProven()
+    return standing.hasProof()
         && hasContact()
         && !lag.isLasting()
         && owner.applied() >= Math.max(catchUpIndex, standing.proofIndex());
@@ -228,7 +229,7 @@ public final class Member {
   private boolean learnHistoryId() {
     long id = owner.historyId();
     standing.setHistoryId(id);
-    return id != 0 || !standing.isSilent() || owner.applied() >= core.commitIndex();
+    return id != 0 || !standing.isStarting() || owner.applied() >= core.commitIndex();
   }
 
   private void receiveAsVoter(int peer, int term, Envelope message) {
@@ -283,7 +284,7 @@ public final class Member {
     }
     if (following == null || following.term() != term) {
       following = new Following(parts, standing, leader, term);
-      if (!standing.isProven()) {
+      if (!standing.hasProof()) {
         standing.probe(leader);
       }
     }
@@ -328,6 +329,7 @@ public final class Member {
       leadership.sendNews();
     }
     scope.flush();
+    parts.voucher().renew();
     owner.advance();
     if (isServing()) {
       standing.servesIn(NodeState.eraOf(parts.log().position(commitIndex()).term()));

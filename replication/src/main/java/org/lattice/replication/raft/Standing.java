@@ -28,11 +28,14 @@ import org.slf4j.LoggerFactory;
  *       anything it acknowledged before it started.
  * </ol>
  *
- * <p>The first start of a forked log may be proven at once, as it has nothing to forget.
+ * <p>The first start of a forked log may be proven at once, as it has nothing to forget. So is a
+ * life that is resumed, since its voucher shows that it has forgotten nothing. That one still asks
+ * for a leader's last index, which is what it must apply before it serves.
  *
- * <p>An operator may excuse a lost node. Until the domain serves again, "both peers" and
- * "unanimous" then leave that node out. The command waits for the remaining sibling's report, so
- * that the new era is above both of theirs, and a node enters that era only with its first leader.
+ * <p>An operator may excuse a node that is lost or rebuilding. Until the domain serves again, "both
+ * peers" and "unanimous" then leave that node out. The command waits for the remaining sibling's
+ * report, so that the new era is above both of theirs, and a node enters that era only with its
+ * first leader.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
@@ -46,6 +49,7 @@ final class Standing {
   private final Map<Integer, Integer> terms = new TreeMap<>();
   private boolean silent;
   private boolean proven;
+  private boolean hasProof;
 
   /** The last index of the latest leader to report, in its term. */
   private Position proof = Position.START;
@@ -65,7 +69,9 @@ final class Standing {
     state = parts.state();
     nonce = scope.random().nextLong();
     probing = new Alarm(scope, this::keepProbing);
-    proven = scope.isHeir();
+    hasProof = scope.isHeir();
+    proven = hasProof || scope.isResumed();
+    vouchIfSettled();
     silent = !proven && !scope.peers().isEmpty();
     if (parts.log().last() == 0) {
       state.setEra(state.era(), Lineages.UNKNOWN);
@@ -84,6 +90,25 @@ final class Standing {
     return proven;
   }
 
+  /** Whether it is proven, and holds all that was committed when it started. */
+  boolean hasProof() {
+    return hasProof;
+  }
+
+  /** Silent, or resumed and still without its proof. */
+  boolean isStarting() {
+    return silent || (proven && !hasProof);
+  }
+
+  /** A resumed life would have forgotten an override, so none is resumed while one is under way. */
+  private void vouchIfSettled() {
+    if (proven && excuse == null) {
+      parts.voucher().issue();
+    } else {
+      parts.voucher().withdraw();
+    }
+  }
+
   void setHistoryId(long historyId) {
     this.historyId = historyId;
   }
@@ -98,7 +123,7 @@ final class Standing {
   }
 
   void keepProbing() {
-    if ((!proven || toExcuse != NOBODY) && !scope.peers().isEmpty()) {
+    if ((!hasProof || toExcuse != NOBODY) && !scope.peers().isEmpty()) {
       scope.peers().forEach(this::probe);
       probing.after(Timing.RETRY);
     }
@@ -141,7 +166,7 @@ final class Standing {
   }
 
   void onReport(int peer, int term, Report report) {
-    if (report.getNonce() != nonce || (proven && toExcuse == NOBODY)) {
+    if (report.getNonce() != nonce || (hasProof && toExcuse == NOBODY)) {
       return;
     }
     reports.put(peer, report);
@@ -153,8 +178,8 @@ final class Standing {
       learn(report.getExcuse(), false);
     }
     if (peer == toExcuse) {
-      // It is not lost after all.
-      toExcuse = NOBODY;
+      // Unless it is rebuilding, it is not lost after all.
+      toExcuse = report.getRebuilding() ? peer : NOBODY;
     } else if (toExcuse != NOBODY && conflict() == null) {
       int fromEra = Math.max(state.era(), report.getEra());
       int era = 1 + Math.max(fromEra, NodeState.eraOf(highestTerm()));
@@ -166,7 +191,7 @@ final class Standing {
 
   /** A leader's last index, which may be this node's own. */
   void aimAt(Position last, long origin) {
-    if (!proven && last.term() > proof.term()) {
+    if (!hasProof && last.term() > proof.term()) {
       proof = last;
       leadersOrigin = origin;
     }
@@ -198,13 +223,15 @@ final class Standing {
 
   /** This node's disk matches the log of that term's leader up to the index. */
   void holds(int term, long index) {
-    if (!proven && term == proof.term() && index >= proof.index()) {
+    if (!hasProof && term == proof.term() && index >= proof.index()) {
       if (leadersOrigin != Lineages.UNKNOWN) {
         state.setEra(state.era(), leadersOrigin);
         state.save();
       }
       state.setLacking(false);
       proven = true;
+      hasProof = true;
+      vouchIfSettled();
       reports.clear();
     }
   }
@@ -254,7 +281,7 @@ final class Standing {
 
   /** Why the node is silent or its override has not begun, if so. */
   @Nullable String describeWait() {
-    String conflict = silent || toExcuse != NOBODY ? conflict() : null;
+    String conflict = isStarting() || toExcuse != NOBODY ? conflict() : null;
     int unheard = toExcuse != NOBODY ? scope.third(toExcuse) : unheardPeer();
     if (conflict != null) {
       return unheard == NOBODY || reports.containsKey(unheard)
@@ -270,7 +297,7 @@ final class Standing {
       return;
     }
     toExcuse = lost;
-    String conflict = silent ? conflict() : null;
+    String conflict = isStarting() ? conflict() : null;
     if (conflict != null) {
       toExcuse = NOBODY;
       throw new IllegalStateException(conflict);
@@ -291,6 +318,7 @@ final class Standing {
   private void accept(Excuse accepted) {
     LOG.warn("Proceeding without node {}, as an operator commanded", accepted.getNode());
     excuse = accepted;
+    vouchIfSettled();
     toExcuse = NOBODY;
     raiseTerm(NodeState.firstTermOf(accepted.getEra()));
     breakSilenceIfReady();
@@ -301,6 +329,8 @@ final class Standing {
     toExcuse = NOBODY;
     if (excuse != null && era >= excuse.getEra()) {
       excuse = null;
+      vouchIfSettled();
+      parts.voucher().renew();
     }
   }
 

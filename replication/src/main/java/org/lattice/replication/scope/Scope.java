@@ -18,6 +18,7 @@ import org.lattice.platform.Timers;
 import org.lattice.platform.Worker;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Superseded;
+import org.lattice.replication.proto.ReplicationProto.Vouched;
 
 /**
  * The outside world for one life of a replica. A storage failure or a need to rebuild ends the
@@ -49,8 +50,13 @@ public final class Scope implements Timers {
   private final World world;
   private final List<Integer> peers;
   private final Consumer<StorageException> failed;
-  private final long life;
   private final boolean heir;
+  private long life;
+  private long turn;
+
+  /** It was resumed, and no sibling has answered it yet. Another may have run since it stopped. */
+  private boolean tentative;
+
   private volatile boolean ended;
 
   /** The life of each sibling whose report ended this life's silence. Null until then. */
@@ -79,14 +85,53 @@ public final class Scope implements Timers {
     return world.node;
   }
 
-  /** Marks this life's messages. */
-  public long life() {
-    return life;
-  }
-
   /** Whether it began with a {@link Heritage}, and so is proven. */
   public boolean isHeir() {
     return heir;
+  }
+
+  /** Goes on with a proven life of an earlier process. Nothing may have been sent or admitted. */
+  public void resume(Vouched.Life earlier) {
+    life = earlier.getLife();
+    turn = SiblingLives.turnAfter(earlier.getTurn(), random().nextInt());
+    joinedWith = Map.copyOf(earlier.getJoinedWithMap());
+    tentative = true;
+    for (int node = 0; node < world.nodeCount; node++) {
+      world.lives.get(node).become(earlier.getSiblings(node));
+    }
+  }
+
+  public boolean isResumed() {
+    return turn != 0;
+  }
+
+  /** What {@link #resume} needs. Only for a proven life. */
+  public Vouched.Life describeLife() {
+    return Vouched.Life.newBuilder()
+        .setLife(life)
+        .setTurn(turn)
+        .putAllJoinedWith(joinedWith == null ? Map.of() : joinedWith)
+        .addAllSiblings(world.lives.stream().map(SiblingLives::describe).toList())
+        .build();
+  }
+
+  /** Grows whenever {@link #describeLife} changes. */
+  public long changesOfLives() {
+    long changes = 0;
+    for (SiblingLives lives : world.lives) {
+      changes += lives.changes();
+    }
+    return changes;
+  }
+
+  /** Whether it was resumed, and may have been superseded before that. */
+  public boolean isTentative() {
+    return tentative;
+  }
+
+  /** Leaves the next life knowing no more of its siblings than a new process does. */
+  public void forgetSiblings() {
+    world.lives.forEach(lives -> lives.become(Vouched.Sibling.getDefaultInstance()));
   }
 
   /** Only for a proven life. */
@@ -104,6 +149,7 @@ public final class Scope implements Timers {
 
   /** Returns whether a message is from the life of that peer which counts. */
   public boolean admit(int peer, Envelope message) {
+    tentative &= !message.hasReport();
     boolean counts = world.lives.get(peer).admit(message, joinedWith == null);
     if (counts && joinedWith == null && message.hasReport()) {
       world.lives.get(third(peer)).hearOf(message.getReport().getThirdLife());
@@ -111,12 +157,20 @@ public final class Scope implements Timers {
     return counts;
   }
 
-  /** Tells a life that does not count to start over. One that was excused finds that out itself. */
-  public void dismiss(int peer, long peersLife) {
+  /**
+   * Tells a sender that does not count to start over. One that was excused finds that out itself. A
+   * tentative life tells nobody, since it may be the one that is out of date.
+   */
+  public void dismiss(int peer, Envelope message) {
     boolean excused = joinedWith != null && !joinedWith.containsKey(peer);
-    if (!excused || world.lives.get(peer).current() != SiblingLives.NONE) {
-      send(peer, Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setLife(peersLife)));
+    if (!tentative && (!excused || world.lives.get(peer).current() != SiblingLives.NONE)) {
+      var sender = Superseded.newBuilder().setLife(message.getLife()).setTurn(message.getTurn());
+      send(peer, Envelope.newBuilder().setSuperseded(sender));
     }
+  }
+
+  public boolean isMeantBy(Superseded word) {
+    return word.getLife() == life && (!word.hasTurn() || word.getTurn() == turn);
   }
 
   /** Whether the sender and this life have both joined, and neither knows what the other holds. */
@@ -228,6 +282,7 @@ public final class Scope implements Timers {
     if (message.hasReport()) {
       message.getReportBuilder().setThirdLife(world.lives.get(third(node)).current());
     }
-    world.siblings.send(node, message.setFormat(FORMAT).setLife(life).build().toByteArray());
+    world.siblings.send(
+        node, message.setFormat(FORMAT).setLife(life).setTurn(turn).build().toByteArray());
   }
 }

@@ -54,7 +54,11 @@ final class Disks {
       loseSector(node, fault);
       return true;
     }
-    node.losePower();
+    if (world.dice().oneIn(2)) {
+      node.losePower();
+    } else {
+      node.kill();
+    }
     SimulatedStorage disk =
         switch (fault) {
           case EMPTY_DISK -> new SimulatedStorage(world.federation().scheduler());
@@ -66,7 +70,7 @@ final class Disks {
     } else if (fault == Fault.DAMAGED_STORE) {
       anyShard(disk).store().damage(world.dice().random());
     }
-    node.restart(disk);
+    node.restart(disk.withMemoryOf(node.storage()));
     return true;
   }
 

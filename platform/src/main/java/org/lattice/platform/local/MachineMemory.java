@@ -1,0 +1,174 @@
+package org.lattice.platform.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A data folder's {@link Storage#memory}: a mapped file in tmpfs, named after the folder's path. A
+ * link beside it leads to the folder, so that it can be deleted once that is gone.
+ *
+ * <p>It is cleared if another folder has taken that path, or if the machine seems to have booted at
+ * another time. A machine that is put back to a snapshot of its memory seems so once its clock is
+ * set.
+ */
+public final class MachineMemory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MachineMemory.class);
+  private static final Path TMPFS = Path.of("/dev/shm");
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
+  private static final String OWNER = "unix:uid";
+  private static final String LINK = ".folder";
+  private static final int BOOT_AT = 0;
+  private static final int FOLDER_AT = 8;
+  private static final int HEADER_BYTES = 16;
+  private static final int FILE_BYTES = HEADER_BYTES + Storage.MEMORY_BYTES;
+
+  /** A time service's ordinary steps are smaller. */
+  private static final long MOST_STEP_SECONDS = 5;
+
+  private final @Nullable FileChannel file;
+  private final ByteBuffer bytes;
+
+  private MachineMemory(@Nullable FileChannel file, ByteBuffer bytes) {
+    this.file = file;
+    this.bytes = bytes;
+  }
+
+  /** For a folder that this process has locked. Failing that, memory that ends with the process. */
+  static MachineMemory of(Path folder) {
+    return of(folder, TMPFS);
+  }
+
+  static MachineMemory of(Path folder, Path tmpfs) {
+    try {
+      return open(folder.toRealPath(), tmpfs, bootSeconds());
+    } catch (IOException e) {
+      LOG.warn(
+          "After a restart this node will wait for all its siblings, because it cannot use {}: {}",
+          tmpfs,
+          e.toString());
+      return ofProcess();
+    }
+  }
+
+  static MachineMemory ofProcess() {
+    return new MachineMemory(null, ByteBuffer.allocate(Storage.MEMORY_BYTES));
+  }
+
+  /** Does to a closed folder's memory what a reboot would. */
+  public static void forget(Path folder) throws IOException {
+    Files.deleteIfExists(fileOf(folder.toRealPath(), ownFolder(TMPFS)));
+  }
+
+  static MachineMemory open(Path folder, Path tmpfs, long bootSeconds) throws IOException {
+    Path own = ownFolder(tmpfs);
+    sweep(own);
+    Path path = fileOf(folder, own);
+    Path link = own.resolve(path.getFileName() + LINK);
+    if (!Files.isSymbolicLink(link)) {
+      Files.createSymbolicLink(link, folder);
+    }
+    FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
+    try {
+      // Containers can share a tmpfs, and each have a folder of its own at one path.
+      if (file.tryLock() == null) {
+        throw new IOException(path + " is in use by another process");
+      }
+      Object identity = Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+      return new MachineMemory(file, map(file, bootSeconds, hash(identity)));
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  private static ByteBuffer map(FileChannel file, long bootSeconds, long folder)
+      throws IOException {
+    // Written out, since a page that a full tmpfs cannot give would fault when it is first used.
+    ByteBuffer zeros = ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - file.size()));
+    while (zeros.hasRemaining()) {
+      file.write(zeros, file.size());
+    }
+    ByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
+    if (Math.abs(mapped.getLong(BOOT_AT) - bootSeconds) > MOST_STEP_SECONDS
+        || mapped.getLong(FOLDER_AT) != folder) {
+      mapped.put(HEADER_BYTES, new byte[Storage.MEMORY_BYTES]);
+    }
+    mapped.putLong(BOOT_AT, bootSeconds).putLong(FOLDER_AT, folder);
+    return mapped.slice(HEADER_BYTES, Storage.MEMORY_BYTES);
+  }
+
+  /** Anyone may write in the tmpfs, so the folder may be another user's. */
+  private static Path ownFolder(Path tmpfs) throws IOException {
+    if (!Files.getFileStore(tmpfs).type().equals("tmpfs")) {
+      throw new IOException("it is not a tmpfs");
+    }
+    Object user = Files.getAttribute(Path.of("/proc/self"), OWNER);
+    Path own = tmpfs.resolve("lattice-" + user);
+    Files.createDirectories(own, PosixFilePermissions.asFileAttribute(PRIVATE));
+    if (!Files.getAttribute(own, OWNER, NOFOLLOW_LINKS).equals(user)
+        || !Files.getPosixFilePermissions(own, NOFOLLOW_LINKS).equals(PRIVATE)) {
+      throw new IOException(own + " is not this user's alone");
+    }
+    return own;
+  }
+
+  private static void sweep(Path own) throws IOException {
+    try (var links = Files.newDirectoryStream(own, "*" + LINK)) {
+      for (Path link : links) {
+        if (Files.notExists(link)) {
+          Files.deleteIfExists(own.resolve(link.getFileName().toString().replace(LINK, "")));
+          Files.deleteIfExists(link);
+        }
+      }
+    }
+  }
+
+  private static Path fileOf(Path folder, Path own) {
+    return own.resolve(Hashing.sha256().hashString(folder.toString(), UTF_8).toString());
+  }
+
+  private static long hash(Object value) {
+    return Hashing.sha256().hashString(value.toString(), UTF_8).asLong();
+  }
+
+  /** The present time less the time since the boot, so it moves when the clock is set. */
+  private static long bootSeconds() throws IOException {
+    String name = "btime ";
+    return Files.readAllLines(Path.of("/proc/stat")).stream()
+        .filter(line -> line.startsWith(name))
+        .map(line -> Long.valueOf(line.substring(name.length())))
+        .findFirst()
+        .orElseThrow(() -> new NoSuchFileException("the boot time in /proc/stat"));
+  }
+
+  ByteBuffer bytes() {
+    return bytes;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+}

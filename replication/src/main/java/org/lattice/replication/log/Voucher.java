@@ -1,0 +1,139 @@
+package org.lattice.replication.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.replication.proto.ReplicationProto.Vouched;
+import org.lattice.replication.scope.Scope;
+
+/**
+ * What a proven life has promised, kept in its machine's memory. A new process whose disk holds all
+ * of that goes on with the life: as far as its siblings can tell, it was only paused.
+ *
+ * <p>A commit changes only the index, which is one word. While the rest is rewritten, its length is
+ * 0. So a process that is killed leaves a true voucher or none.
+ */
+public final class Voucher {
+  private static final int INDEX_AT = 0;
+  private static final int LENGTH_AT = 8;
+  private static final int REST_AT = 12;
+  private static final int FORMAT = 1;
+
+  private final Scope scope;
+  private final NodeState state;
+  private final DiskLog log;
+  private final ByteBuffer memory;
+  private @Nullable Vouched written;
+  private long writtenLives;
+  private boolean issued;
+
+  public Voucher(Scope scope, NodeState state, DiskLog log) {
+    this.scope = scope;
+    this.state = state;
+    this.log = log;
+    memory = scope.storage().memory();
+  }
+
+  public static boolean isIn(ByteBuffer memory) {
+    return memory.getInt(LENGTH_AT) != 0;
+  }
+
+  public static void erase(ByteBuffer memory) {
+    memory.putInt(LENGTH_AT, 0);
+    VarHandle.storeStoreFence();
+  }
+
+  /** The life that an earlier process left, if the disk has lost nothing that it promised. */
+  public Vouched.@Nullable Life redeem() {
+    Vouched found = read();
+    return found != null
+            && found.getFormat() == FORMAT
+            && found.getNode() == scope.node()
+            && !state.isLacking()
+            && hasHistoryOf(found)
+            && hasVoteOf(found)
+            && hasEntry(new Position(memory.getLong(INDEX_AT), found.getDurableTerm()))
+        ? found.getLife()
+        : null;
+  }
+
+  private @Nullable Vouched read() {
+    int length = memory.getInt(LENGTH_AT);
+    if (length < Checksums.BYTES || !Checksums.holds(memory, REST_AT, length)) {
+      return null;
+    }
+    try {
+      return Vouched.parseFrom(memory.slice(REST_AT, length - Checksums.BYTES));
+    } catch (InvalidProtocolBufferException _) {
+      return null;
+    }
+  }
+
+  private boolean hasHistoryOf(Vouched found) {
+    return state.era() == found.getEra() && state.origin() == found.getOrigin();
+  }
+
+  private boolean hasVoteOf(Vouched found) {
+    return state.term() > found.getTerm()
+        || (state.term() == found.getTerm()
+            && (found.getVote() == NodeState.NO_VOTE || found.getVote() == state.vote()));
+  }
+
+  /** What comes before the log is committed, and in the store. */
+  private boolean hasEntry(Position entry) {
+    return entry.index() < log.first()
+        || (entry.index() <= log.last() && log.position(entry.index()).equals(entry));
+  }
+
+  /** Comes before anything that relies on this node's disk, or on whom it heeds. */
+  public void renew() {
+    if (!issued) {
+      return;
+    }
+    state.save();
+    Position durable = log.position(log.durable());
+    if (written != null
+        && written.getDurableTerm() == durable.term()
+        && written.getTerm() == state.term()
+        && written.getVote() == state.vote()
+        && hasHistoryOf(written)
+        && writtenLives == scope.changesOfLives()) {
+      memory.putLong(INDEX_AT, durable.index());
+    } else {
+      rewrite(durable);
+    }
+  }
+
+  /** From now on {@link #renew} keeps the voucher up to date. A node that is alone needs none. */
+  public void issue() {
+    issued = !scope.peers().isEmpty();
+  }
+
+  public void withdraw() {
+    issued = false;
+    written = null;
+    erase(memory);
+  }
+
+  private void rewrite(Position durable) {
+    erase(memory);
+    writtenLives = scope.changesOfLives();
+    written =
+        Vouched.newBuilder()
+            .setFormat(FORMAT)
+            .setNode(scope.node())
+            .setTerm(state.term())
+            .setVote(state.vote())
+            .setEra(state.era())
+            .setOrigin(state.origin())
+            .setDurableTerm(durable.term())
+            .setLife(scope.describeLife())
+            .build();
+    ByteBuffer rest = memory.duplicate().position(REST_AT).put(written.toByteArray());
+    Checksums.seal(rest, REST_AT);
+    memory.putLong(INDEX_AT, durable.index());
+    VarHandle.storeStoreFence();
+    memory.putInt(LENGTH_AT, rest.position() - REST_AT);
+  }
+}
