@@ -1,5 +1,6 @@
 """Runs Lattice's own programs as separate processes, on loopback, in a temporary folder."""
 
+import hashlib
 import http.client
 import json
 import os
@@ -124,6 +125,13 @@ class Node(Server):
     def cli(self, *words: object, check: bool = True, given: bytes = b"") -> tuple[int, str]:
         return lattice(*words, "--config", self.config, check=check, given=given,
                        launcher=self.launcher)
+
+    def lose_power(self) -> None:
+        """Kills it, and takes away what its machine's memory says for each of its folders."""
+        self.stop(signal.SIGKILL)
+        for folder in [self.data, *self.data.glob("shards/*")]:
+            name = hashlib.sha256(bytes(folder.resolve())).hexdigest()
+            Path(f"/dev/shm/lattice-{os.getuid()}", name).unlink(missing_ok=True)
 
     def ready(self) -> bool:
         return call(self.port, "GET", "/ready")[0] == 200

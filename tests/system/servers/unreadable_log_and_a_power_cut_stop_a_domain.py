@@ -5,7 +5,6 @@ It needs cc, for a library that fails each read of a file whose sticky bit is se
 """
 
 import os
-import signal
 import subprocess
 
 from rig import CONTROL, Node, Rig, each, main, within
@@ -35,7 +34,7 @@ def story(rig: Rig) -> str | None:
     pad = alpha.create("alice", "pad")
     alpha.post("alice", pad, "saved")
     cut = alpha.nodes[:1] if CONTROL else alpha.nodes
-    each(lambda node: node.stop(signal.SIGKILL), cut)
+    each(Node.lose_power, cut)
     for segment in (alpha.nodes[0].data / "log").glob("segment-*"):
         segment.chmod(0o1600)
     each(Node.start, cut)

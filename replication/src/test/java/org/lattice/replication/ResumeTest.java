@@ -112,6 +112,58 @@ class ResumeTest {
     expectItToWaitFor(follower, other);
   }
 
+  private void expectItToBeSilentAfter(int node, Runnable restart) {
+    domain.network.isolate(node);
+    restart.run();
+    domain.runFor(1000);
+    assertThat(domain.state(node)).startsWith("waiting to hear from node");
+  }
+
+  private void awaitALaterTermAt(int node) {
+    long term = domain.node(node).log().status().term();
+    domain.await("a later term", () -> domain.node(node).log().status().term() > term);
+  }
+
+  @Test
+  void aDiskThatLacksOnlyAVoteWaits() {
+    domain.kill(other);
+    SimulatedStorage old = domain.disks.get(follower).copy();
+    domain.node(leader).log().stepDown();
+    awaitALaterTermAt(follower);
+    expectItToBeSilentAfter(follower, () -> domain.swapDisk(follower, old));
+  }
+
+  @Test
+  void aDiskThatHoldsAReplacedEntryWaits() {
+    domain.network.isolate(leader);
+    assertThat(domain.node(leader).machine().propose(100)).isTrue();
+    domain.runFor(5000);
+    domain.network.heal();
+    awaitALaterTermAt(leader);
+    SimulatedStorage old = domain.disks.get(leader).copy();
+    domain.runFor(1000);
+    expectItToBeSilentAfter(leader, () -> domain.swapDisk(leader, old));
+  }
+
+  @Test
+  void aNodeWhoseStorageFailedWaits() {
+    domain.disks.get(follower).setFull(true);
+    domain.commit(20, 2000);
+    domain.await("the failure", () -> domain.state(follower).startsWith("storage failed"));
+    domain.disks.get(follower).setFull(false);
+    expectItToBeSilentAfter(follower, () -> domain.restart(follower));
+  }
+
+  @Test
+  void aNodeThatStoppedInAnOverrideWaits() {
+    domain.kill(other);
+    domain.reboot(follower);
+    domain.runFor(3000);
+    domain.node(leader).log().proceedWithout(other);
+    awaitALaterTermAt(leader);
+    expectItToBeSilentAfter(leader, () -> domain.restart(leader));
+  }
+
   @Test
   void anEmptiedDiskWaits() {
     domain.kill(other);
@@ -135,11 +187,8 @@ class ResumeTest {
   void anotherNodesVoucherDoesNotCount() {
     domain.kill(other);
     domain.kill(follower);
-    domain.disks.get(follower).withMemoryOf(domain.disks.get(other));
-    domain.network.isolate(follower);
-    domain.restart(follower);
-    domain.runFor(1000);
-    assertThat(domain.state(follower)).startsWith("waiting to hear from node");
+    SimulatedStorage others = domain.snapshot(other);
+    expectItToBeSilentAfter(follower, () -> domain.restart(follower, others));
   }
 
   /** As an earlier release does, or one that could not reach the memory. */

@@ -3,11 +3,13 @@ package org.lattice.replication;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
+import org.lattice.replication.log.Voucher;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 
 /**
@@ -22,11 +24,11 @@ final class Tap {
 
   private Runnable repeat = () -> {};
 
-  Siblings watch(Siblings siblings, Loop loop) {
+  Siblings watch(Siblings siblings, Loop loop, ByteBuffer memory) {
     return new Siblings() {
       @Override
       public void send(int node, byte[] message) {
-        check(message);
+        check(message, memory);
         siblings.send(node, message);
       }
 
@@ -71,9 +73,13 @@ final class Tap {
     repeat.run();
   }
 
-  private void check(byte[] bytes) {
+  private void check(byte[] bytes, ByteBuffer memory) {
     try {
       Envelope message = Envelope.parseFrom(bytes);
+      // A simulated process ends only between tasks, but a real one may end right here.
+      verify(
+          !Voucher.isIn(memory) || memory.getLong(0) >= message.getAppended().getIndex(),
+          "an entry was acknowledged before it was vouched for");
       if (!message.hasSlice() && !message.hasSliceRequest() && !message.hasSuperseded()) {
         if (message.getTerm() < highestTerm) {
           verify(termLost, "term %s after %s", message.getTerm(), highestTerm);
