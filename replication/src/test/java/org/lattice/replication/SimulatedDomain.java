@@ -50,7 +50,8 @@ final class SimulatedDomain {
   private Node boot(int node, History history) {
     SimulatedProcess process = scheduler.newProcess("node " + node);
     Storage storage = disks.get(node).mount(process);
-    Siblings siblings = taps.get(node).watch(network.attach(node, 0, process), process, storage.memory());
+    Siblings siblings =
+        taps.get(node).watch(network.attach(node, 0, process), process, storage.memory());
     Replica log =
         new Replica(ReplicaSettings.small(node, disks.size()), process, siblings, storage);
     CheckedMachine machine = new CheckedMachine(node, history, log, storage.store(), process);

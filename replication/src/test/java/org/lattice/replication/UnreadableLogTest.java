@@ -112,6 +112,29 @@ class UnreadableLogTest {
   }
 
   @Test
+  void aLostTermIsRepairedWhileOneSiblingRebuildsAndTheOtherReboots() {
+    SimulatedDomain domain = whole();
+    domain.kill(2);
+    domain.runFor(20_000);
+    domain.commitEverywhere(3000);
+    domain.disks.get(2).setLatency(Duration.ofMillis(400));
+    domain.reboot(2);
+    domain.await("a rebuild", () -> domain.state(2).startsWith("rebuilding from"));
+    domain.runFor(6000);
+    assertThat(domain.state(2)).startsWith("rebuilding from");
+    int entries = domain.history.size();
+
+    domain.disks.getFirst().disk().loseSector("state", 0);
+    domain.taps.getFirst().loseTerm();
+    domain.reboot(0);
+    domain.reboot(1);
+    domain.disks.get(2).setLatency(Duration.ofMillis(1));
+
+    domain.commitEverywhere(1);
+    assertThat(domain.history.size()).isEqualTo(entries + 1);
+  }
+
+  @Test
   void aLostPageIsRepairedEvenAfterAllThreeHaveRestarted() {
     for (String name : whole().disks.getFirst().disk().list()) {
       for (int page : List.of(0, 4096)) {

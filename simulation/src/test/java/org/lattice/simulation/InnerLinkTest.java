@@ -80,6 +80,7 @@ class InnerLinkTest extends ShardStory {
     SimulatedNode lost = sharded.nodes().getLast();
     SimulatedNode kept = sharded.nodes().getFirst();
     lost.kill();
+    kept.losePower();
     kept.restart();
     federation.runFor(Duration.ofSeconds(5));
     kept.shards().copies().stream()

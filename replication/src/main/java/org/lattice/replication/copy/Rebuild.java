@@ -20,6 +20,7 @@ import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Rebuilding;
+import org.lattice.replication.proto.ReplicationProto.Report;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
 import org.lattice.replication.scope.Scope;
@@ -71,9 +72,10 @@ public final class Rebuild {
     this.finished = finished;
     store = scope.storage().store();
     retry = new Alarm(scope, this::timeOut);
+    Report holding = need.holding().toBuilder().setOrigin(state.origin()).build();
     report =
         state.isKnown()
-            ? Envelope.newBuilder().setTerm(state.term()).setReport(need.holding()).build()
+            ? Envelope.newBuilder().setTerm(state.term()).setReport(holding).build()
             : null;
     transfer = new Transfer(need.firstDonor(), need.terms());
   }

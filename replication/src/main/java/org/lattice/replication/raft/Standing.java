@@ -276,7 +276,18 @@ final class Standing {
 
   /** Whether this node knows its store to be no lone restore, which must not spread to the peer. */
   boolean isUndisputedFor(int peer) {
-    return !silent || (reports.containsKey(scope.third(peer)) && conflict() == null);
+    return !silent
+        || ((reports.containsKey(scope.third(peer)) || sharesHistoryWith(peer))
+            && conflict() == null);
+  }
+
+  /** That needs no word from the third node, which may be unable to report until this is done. */
+  private boolean sharesHistoryWith(int peer) {
+    Report its = reports.get(peer);
+    return its != null
+        && its.getOrigin() == state.origin()
+        && state.origin() != Lineages.UNKNOWN
+        && historyId != 0;
   }
 
   /** Why the node is silent or its override has not begun, if so. */
