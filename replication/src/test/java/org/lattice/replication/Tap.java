@@ -73,13 +73,19 @@ final class Tap {
     repeat.run();
   }
 
+  /** A simulated process ends only between tasks, but a real one may end at any message. */
+  private static void checkVoucher(Envelope message, long vouchedIndex) {
+    verify(vouchedIndex >= message.getAppended().getIndex(), "an acknowledgement came first");
+    verify(message.getJoined() != Envelope.Joined.NOT_YET, "a voucher outlasted its life");
+    verify(!message.getProbe().hasExcuse(), "a voucher would forget an override");
+  }
+
   private void check(byte[] bytes, ByteBuffer memory) {
     try {
       Envelope message = Envelope.parseFrom(bytes);
-      // A simulated process ends only between tasks, but a real one may end right here.
-      verify(
-          !Voucher.isIn(memory) || memory.getLong(0) >= message.getAppended().getIndex(),
-          "an entry was acknowledged before it was vouched for");
+      if (Voucher.isIn(memory)) {
+        checkVoucher(message, memory.getLong(0));
+      }
       if (!message.hasSlice() && !message.hasSliceRequest() && !message.hasSuperseded()) {
         if (message.getTerm() < highestTerm) {
           verify(termLost, "term %s after %s", message.getTerm(), highestTerm);

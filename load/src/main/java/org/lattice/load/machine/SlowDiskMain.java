@@ -36,6 +36,7 @@ public final class SlowDiskMain {
                 slowed(real.disk(), nanos),
                 real.beside(),
                 real.store(),
+                real.memory(),
                 real.urgent(),
                 real.background()));
   }
