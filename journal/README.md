@@ -13,7 +13,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The store lags the log, conversation by conversation](write-back-store.md) | |
 | [What MicroRaft does for the log, and what it does not](log-on-microraft.md) | A follower now commits by itself: [a-followers-own-commit](a-followers-own-commit.md). The failover timings: [a-new-leaders-first-second](a-new-leaders-first-second.md). |
 | [One Raft group or several](raft-groups.md) | |
-| [Unproven nodes, eras, and how the log is tested](unproven-nodes.md) | |
+| [Unproven nodes, eras, and how the log is tested](unproven-nodes.md) | A process that restarts can stay proven: [vouchers](vouchers.md). |
+| [The machine's memory vouches for its disk](vouchers.md) | |
 | [Log files, and copying a store](log-files-and-rebuilds.md) | When the next file is filled: [stalls-in-step](stalls-in-step.md). |
 | [A read that fails](unreadable-sectors.md) | |
 | [How long a round is](round-length.md) | The leader's announcement of each commit: [a-followers-own-commit](a-followers-own-commit.md). |

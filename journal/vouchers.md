@@ -29,7 +29,7 @@ stopped the domain: for 155 s in a tester's run, and for good if the third was d
 ## Evidence
 
 The log's simulation now also draws crashes of one or all processes, disks that are swapped under a living voucher, overrides with crashes in them, and machines that return with their memory.
-Each run ends by restarting a survivor beside a lost node. RESULT
+Each run ends by restarting a survivor beside a lost node.
 
 | Planted bug | First failing seed | How it showed |
 |---|---:|---|
