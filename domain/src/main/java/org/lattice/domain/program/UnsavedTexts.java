@@ -22,8 +22,6 @@ final class UnsavedTexts {
   /** Something after this has been left out, so all after it must be. */
   private @Nullable TextId last;
 
-  private UnsavedTexts() {}
-
   /** The shards are asked in turn, since each page may be large. */
   static CompletableFuture<Texts> list(DomainAccess domain, TextsQuestion question) {
     return domain.call(
@@ -77,7 +75,7 @@ final class UnsavedTexts {
     return TextId.parse(text.getId(), "a shard gave a malformed id");
   }
 
-  private void add(Texts page) {
+  void add(Texts page) {
     page.getTextsList().forEach(text -> texts.put(idOf(text), text));
     if (page.getMore()) {
       endAt(idOf(page.getTextsList().getLast()));
@@ -100,7 +98,7 @@ final class UnsavedTexts {
     last = last == null || TextId.ORDER.compare(id, last) < 0 ? id : last;
   }
 
-  private Texts joined() {
+  Texts joined() {
     return Texts.newBuilder().addAllTexts(texts.values()).setMore(last != null).build();
   }
 }

@@ -8,9 +8,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.node.admin.NodeStatus;
 import org.lattice.node.api.Program.Answer;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
+import org.lattice.node.launch.LocalNode;
 import org.lattice.trust.folder.KeysFolder;
 
 /** Two domains of real processes, and a conversation that Alice's hosts and Bob's follows. */
@@ -31,10 +33,25 @@ abstract class ApiFixture {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     federation =
-        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test", "b.test")));
+        LocalFederation.start(
+            LocalFederation.Options.of(dir, List.of("a.test", "b.test")).withFaultInjection());
     a = federation.domain("a.test");
     b = federation.domain("b.test");
     keys = new KeysFolder(a.nodes().getFirst().config().paths().keys());
+  }
+
+  /** Leaves the root and two hosted shards, which every node serves. */
+  static void splitTwice(LocalDomain domain) throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      domain.admin().halve(shard);
+      for (LocalNode node : domain.nodes()) {
+        for (NodeStatus status = node.admin().status();
+            status.shards().size() < shard + 2 || !status.serving();
+            status = node.admin().status()) {
+          Thread.sleep(20);
+        }
+      }
+    }
   }
 
   @AfterAll

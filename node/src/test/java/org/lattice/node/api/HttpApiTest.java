@@ -200,8 +200,7 @@ class HttpApiTest extends ApiFixture {
     for (int i = 0; i < 250; i++) {
       alice.call("PATCH " + pad, "{'title':'" + i + "'}").ok();
     }
-    // Makes the node join the versions into blocks, which it then sends whole.
-    a.admin().backup(OutputStream.nullOutputStream());
+    joinIntoBlocks();
 
     try (Events events = alice.follow(pad + "/events?after=0")) {
       alice.call("PATCH " + pad, "{'title':'Over'}").ok();
@@ -209,6 +208,11 @@ class HttpApiTest extends ApiFixture {
         assertThat(events.next()).startsWith("id: " + version + " ");
       }
     }
+  }
+
+  /** Makes the node join the versions into blocks, which it then sends whole. */
+  void joinIntoBlocks() throws Exception {
+    a.admin().backup(OutputStream.nullOutputStream());
   }
 
   @Test
