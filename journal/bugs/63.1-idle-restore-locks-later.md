@@ -15,4 +15,7 @@ One log entry after the backup hides the fault, since that data's term is then r
 
 **Test.** `WithdrawalSearchTest.aStoreThatEndedWithAnEarlierBackupLocksNobodyWhoWasEnabledSince` failed before.
 
+**It also showed as an unsteady test.** `RestoredAccessTest.aStoreThatIsOlderThanTheBackupUndoesNothing` failed when its class first ran three tests at a time. Repeated 24 times with each log's end printed, it failed 15 times:
+in exactly the runs where no node's log was past the first backup. With the fix it passed 12 of 12.
+
 **Beside it.** The runbook said that an account which is added again opens its conversations once their history is back. Followed in order, the history is back first, and the account gets 404 until it is invited again. The runbook now says so.
