@@ -29,7 +29,8 @@ stopped the domain: for 155 s in a tester's run, and for good if the third was d
 ## Evidence
 
 The log's simulation now also draws crashes of one or all processes, disks that are swapped under a living voucher, overrides with crashes in them, and machines that return with their memory.
-Each run ends by restarting a survivor beside a lost node.
+Each run ends by restarting a survivor beside a lost node. The 20,000 seeds from 1,000,000 pass, each with and without mishaps, as do 100 of the federation's.
+The last two checks in the table below were added after that run. On real processes beside a dead node, a killed one was ready 0.35, 0.41 and 0.46 s after its first answer to `/health`.
 
 | Planted bug | First failing seed | How it showed |
 |---|---:|---|
