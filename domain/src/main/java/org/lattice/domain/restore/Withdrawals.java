@@ -87,8 +87,9 @@ public final class Withdrawals {
     logged = onLogged;
   }
 
+  /** Work that has begun ends only with {@code statusChanged}, which lets clients in. */
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
-    if (!status.serving() || isSettled()) {
+    if (!status.serving() || (!working && isSettled())) {
       return status;
     }
     if (!working) {
