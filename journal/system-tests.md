@@ -58,3 +58,8 @@ And the forked recorders inherited the harness's handler of SIGTERM, so a failed
 **A broken promise that was probably the test's.** In one run on full cores, tokens of one account that should have ended were still welcomed. The record was deleted with the case's folder, so failed cases now keep theirs.
 Churn's `two_changes` gave one password in two calls at once, one of them with `keep_tokens=1`. If that one ends before the other begins, the other changes nothing and rightly ends no token. 0.3.0 does the same when the calls come in that order.
 The two now give different passwords, so the tokens must end in either order. We could not show that this was the account's way of ending.
+
+## An unsteady set-up
+
+`restart_beside_an_absent_node` wrote 30 MB, emptied a node, and once waited in vain for its rebuild. The writes had taken 8 s, and the store lags by up to 10 s, so no log had been cut. The empty node simply caught up from the log, as it should.
+The case now waits until both other logs are cut. What it then requires is unchanged.

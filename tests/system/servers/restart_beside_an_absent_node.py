@@ -19,6 +19,10 @@ def state(node: Node) -> str:
     return str(node.status().get("state"))
 
 
+def log_bytes(node: Node) -> int:
+    return int(node.status()["log"]["log_bytes"])
+
+
 def story(rig: Rig) -> str | None:
     alpha = rig.domain("alpha.test", 3)
     rig.federate()
@@ -67,6 +71,8 @@ def story(rig: Rig) -> str | None:
         bulk = alpha.create("alice", f"bulk{number}")
         for _ in range(12):
             alpha.post("alice", bulk, base64.b64encode(os.urandom(120_000)).decode())
+    # A log is cut only once the store has those 30 MB, and not while a node is away.
+    need(within(90, lambda: max(log_bytes(first), log_bytes(second)) < 26 << 20), "no log is cut")
     third.stop(signal.SIGKILL)
     shutil.rmtree(third.data)
     third.start()
