@@ -83,7 +83,7 @@ def steps(alpha: Domain) -> Iterator[str]:
     node = by_role()[1]
     node.stop()
     said = refusal(node, OLD)
-    need("format 4" in said, f"the last release says: {said}")
+    need("format 5" in said, f"the last release says: {said}")
     start(node, LATTICE)
 
 

@@ -69,7 +69,7 @@ def story(rig: Rig) -> str | None:
     node = alpha.nodes[0]
     files, node.launcher = sorted(node.data.iterdir()), OLD
     code, said = node.cli("restore", finished, check=False)
-    need(code and "format 4" in said, f"of a newer backup, the last release says: {said}")
+    need(code and "format 5" in said, f"of a newer backup, the last release says: {said}")
     need(sorted(node.data.iterdir()) == files, "a refused restore moved the data")
     print(restore(alpha, by_new, [OLD] * 3))
     return fault_after("going back by a backup")

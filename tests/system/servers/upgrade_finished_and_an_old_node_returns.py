@@ -57,7 +57,7 @@ def story(rig: Rig) -> str | None:
         if serves_before_it_stops([node], post):
             return f"on {disk} disk, the last release serves"
         said = node.log()[logged:]
-        need("format 4" in said, f"on {disk} disk, its log does not name the cause: {said}")
+        need("format 5" in said, f"on {disk} disk, its log does not name the cause: {said}")
         install(node, LATTICE)
         if (texts := alpha.read("alice", pad, node)) != posts:
             return f"after {disk} disk, the node has {texts}"

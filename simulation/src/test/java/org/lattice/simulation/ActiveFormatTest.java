@@ -78,6 +78,22 @@ class ActiveFormatTest {
   }
 
   @Test
+  void aDomainSplitsMeanwhileAndEveryShardFinishes() {
+    federation.enrol("alice@a.test");
+    boolean begun = domain.call(root -> root.operator().halve(0));
+    assertThat(begun).isTrue();
+    federation.await("it is split", () -> domain.leader().shards().map().pending() == null);
+    awaitAllAt(EARLIER);
+    assertThat(formatsOfShard(1)).containsOnly(EARLIER);
+
+    assertThat(finishAt(domain.leader())).isEmpty();
+
+    assertThat(formatsOfShard(1)).contains(Stored.FORMAT);
+    awaitAllAt(Stored.FORMAT);
+    assertThat(formatsOfShard(1)).containsOnly(Stored.FORMAT);
+  }
+
+  @Test
   void itOutlastsAPowerCutAndAnEmptyDisk() {
     awaitAllAt(EARLIER);
     assertThat(finishAt(domain.leader())).isEmpty();
@@ -102,6 +118,12 @@ class ActiveFormatTest {
     // The other two copy the store of the first.
     domain.restore(after, 1);
     awaitAllAt(Stored.FORMAT);
+  }
+
+  private List<Integer> formatsOfShard(int shard) {
+    return domain.nodes().stream()
+        .map(node -> ShardStory.services(node, shard).ledger().format())
+        .toList();
   }
 
   private List<Integer> finishAt(SimulatedNode node) {

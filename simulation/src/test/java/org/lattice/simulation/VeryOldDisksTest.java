@@ -26,6 +26,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.members.OwnMap;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.StoreFormat;
 import org.lattice.simulation.check.Checker;
 import org.lattice.simulation.check.Convergence;
 import org.lattice.simulation.check.Trace;
@@ -39,7 +40,7 @@ class VeryOldDisksTest {
       Federation.of(
           1,
           new Federation.Options(
-              settings -> settings.withFirstFormat(Stored.FORMAT - 1),
+              settings -> settings.withFirstFormat(StoreFormat.UNRAISED),
               Federation.Options.PRODUCTION.replica()),
           List.of(A));
   private final Checker checker = new Checker(federation, Trace.NONE);

@@ -19,6 +19,7 @@ import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.replication.log.StoreFormat;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
@@ -109,7 +110,7 @@ public final class Operator {
                 .thenCompose(
                     _ -> {
                       checkState(
-                          services.ledger().format() == Stored.FORMAT,
+                          services.ledger().format() > StoreFormat.UNRAISED,
                           "the upgrade is not finished");
                       check.run();
                       return services.splitOff(shard, parts);

@@ -15,7 +15,6 @@ import org.lattice.domain.inbox.Places;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
-import org.lattice.domain.lead.Upgrade;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerPrechecks;
@@ -46,6 +45,7 @@ import org.lattice.domain.split.SharedAccounts;
 import org.lattice.domain.split.SharedInvitations;
 import org.lattice.domain.split.SharedRecency;
 import org.lattice.domain.split.Splitter;
+import org.lattice.domain.split.Upgrade;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
@@ -103,13 +103,13 @@ public final class Services {
             environment.keyring(),
             environment.log()::settled);
     leadership = new Leadership(settings, environment.on(scope), ledger);
-    upgrade = new Upgrade(settings.nodeUrls().size(), ledger, leadership);
     shardCalls = new ShardCalls(scope, environment.neighbours());
     background = new BackgroundWork(scope, BACKGROUND_SHARE);
     calls = new PendingCalls(scope, environment.log(), background);
     ShardParts beside =
         new ShardParts(scope, ledger, leadership, calls, shardCalls, this::outlastEarlierLeaders);
     mapLog = new MapLog(beside, environment.neighbours(), environment.loop());
+    upgrade = new Upgrade(beside, environment.neighbours());
     splitter = new Splitter(beside, mapLog, environment.relays());
     placer = new Placer(beside, environment.neighbours(), mapLog, splitter);
     sharedAccounts = SharedAccounts.of(beside, mapLog);
@@ -310,6 +310,7 @@ public final class Services {
     if (status.leading()) {
       agreement.leading();
     }
+    upgrade.setLeading(status.leading());
     splitter.setLeading(status.leading());
     placer.setLeading(status.leading());
     sharedAccounts.setLeading(status.leading());

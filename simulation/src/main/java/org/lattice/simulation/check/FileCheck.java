@@ -1,5 +1,6 @@
 package org.lattice.simulation.check;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.lattice.simulation.check.BrokenPromise.require;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Attachment;
 import org.lattice.document.Names;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.proto.FilesProto.FileRow;
@@ -99,7 +101,8 @@ public final class FileCheck {
   }
 
   private static boolean hasFiles(SimulatedDomain domain) {
-    return !domain.leader().domain().inspector().status().upgrading();
+    return requireNonNull(domain.leader().domain().services()).ledger().format()
+        >= FileRows.FIRST_FORMAT;
   }
 
   private static CompletableFuture<Optional<ByteString>> download(

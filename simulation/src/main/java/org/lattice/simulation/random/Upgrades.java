@@ -24,7 +24,7 @@ final class Upgrades {
   }
 
   Settings begin(Settings settings) {
-    return unfinished ? settings.withFirstFormat(StoreFormat.NEWEST - 1) : settings;
+    return unfinished ? settings.withFirstFormat(StoreFormat.UNRAISED) : settings;
   }
 
   void step(World world) {
