@@ -6,7 +6,14 @@ import { expect, test } from "vitest";
 import { ALICE, BOB, CAROL, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
-import { attach, pastePicture, seesPicture } from "../support/files";
+import {
+  attach,
+  attachNamed,
+  bobAttaches,
+  named,
+  pastePicture,
+  seesPicture,
+} from "../support/files";
 
 async function drop(target: Locator, name: string, bytes: number): Promise<void> {
   await target.evaluate(
@@ -113,4 +120,49 @@ test("an upload shows progress, keeps its place amid typing, and can be tried ag
   await bob.sees("Other");
   await bob.button("Try again").click();
   await expect.poll(stored).toEqual(["Here\ufffc it is", "\ufffc"]);
+});
+
+test("Markdown's marks do not take a file with them", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.type("```\n[see](https://example.org/");
+  await attachNamed(bob, "b");
+  await arrive("b");
+  await bob.type(")");
+  await becomes("[a]```\n[see](https://example.org/[b])");
+});
+
+test("a file that is cut with an address comes back, in code too", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await bob.type("https://example.org/");
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.press("Control+a", "Control+x", "Control+v", "1");
+  await becomes("https://example.org/[a]1");
+  await bob.press("Control+a", "Control+x");
+  await bob.type("```\n");
+  await bob.press("Control+v", "2");
+  await becomes("\nhttps://example.org/[a]12");
+});
+
+test("a cut file replaces nothing in another conversation, and comes back in its own", async () => {
+  const { alice, bob, arrive, becomes } = await bobAttaches();
+  const other = await startConversation([BOB], (edits) => edits.post("Other"));
+  await bob.type("Here");
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.press("Shift+ArrowLeft", "Control+x");
+  await becomes("Here");
+  await bob.page.goto(`/#/${other.id}`);
+  await bob.sees("Other");
+  await bob.point(0, "Other", "select");
+  await bob.press("Control+v", "End", "!");
+  await bob.reads("Files of another conversation are left out");
+  await expect.poll(() => named(other)).toEqual(["Other!"]);
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.sees("Here");
+  await bob.point(0, "Here");
+  await bob.press("Control+v");
+  await becomes("Here[a]");
 });

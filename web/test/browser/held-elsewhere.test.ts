@@ -1,13 +1,5 @@
 import { expect, test } from "vitest";
-import {
-  ALICE,
-  BOB,
-  discardKeptText,
-  freeze,
-  homeOf,
-  saved,
-  startConversation,
-} from "../support/federation";
+import { ALICE, BOB, freeze, homeOf, saved, startConversation } from "../support/federation";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
 
@@ -79,5 +71,10 @@ test("a device that is open already hears of it, and of its refusal", async () =
   await phone.hasStatus("Not all saved");
   await phone.reads("This text was not saved.");
   await expect.poll(() => keptTexts(phone, ".notices")).toEqual(["Too late."]);
-  await discardKeptText(BOB);
+
+  await phone.page.goto(
+    `/#/${(await startConversation([BOB], (edits) => edits.post("Other"))).id}`,
+  );
+  await phone.sees("Other");
+  await phone.hasStatus("Not all saved");
 });

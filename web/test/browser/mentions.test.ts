@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { type Conversation, EVERYONE, HttpApi } from "../../src/client";
 import {
   ALICE,
@@ -9,7 +9,9 @@ import {
   saved,
   startConversation,
 } from "../support/federation";
-import { mention } from "../support/mentions";
+import { bobComposes } from "../support/markup";
+import { mention, mentionsIn } from "../support/mentions";
+import { inputMethodOf } from "../support/neighbours";
 import { Person } from "../support/person";
 
 async function apiOf(address: string): Promise<HttpApi> {
@@ -37,7 +39,7 @@ test("a mention typed into another's message alerts once, across domains, in its
   await carol.type(" @");
   await expect.poll(() => carol.page.getByRole("option").count()).toBe(3);
   await carol.inspect("mention-menu");
-  await carol.press("ArrowDown", "Enter");
+  await carol.press("ArrowDown", "ArrowDown", "Enter");
   await carol.type("does");
 
   await bob.reads(`${CAROL} mentioned you in “Checkout is down”.`);
@@ -63,21 +65,21 @@ test("a mention typed into another's message alerts once, across domains, in its
   await expect.poll(async () => (await api.attention(alice.id)).mention).toBeUndefined();
 });
 
-test("styling, copying or typing inside a mention makes no new one", async () => {
+test("styling, copying or typing after a mention makes no new one", async () => {
   const alice = await startConversation([BOB, CAROL]);
   await mention(alice, BOB, "look");
   const { version } = alice;
   const carol = await Person.arrive(CAROL, alice.id);
-  await carol.point(0, "@bo");
+  await carol.point(0, "@bob");
   await carol.type("-");
   await carol.press("Control+a", "Control+b", "Control+x", "Control+v", "End");
   await carol.type("!");
-  await expect.poll(() => alice.document?.messages[0]?.text).toBe("@bo-b look!");
+  await expect.poll(() => alice.document?.messages[0]?.text).toBe("@bob- look!");
 
   const api = await apiOf(BOB);
   await expect
     .poll(async () => (await api.attention(alice.id)).mention)
-    .toMatchObject({ by: ALICE, version, snippet: "@bo-b look!" });
+    .toMatchObject({ by: ALICE, version, snippet: "@bob- look!" });
   await api.markRead(alice.id, version);
 });
 
@@ -156,4 +158,66 @@ test("rows keep their places under the pointer", async () => {
   expect(await topOf(newer)).toBe(top);
   await bob.page.mouse.move(800, 400);
   await expect.poll(() => topOf(older)).toBe(top);
+});
+
+test("a mention that is typed over calls only the person whom it then names", async () => {
+  const alice = await startConversation([BOB, CAROL]);
+  const bob = await Person.arrive(BOB, alice.id);
+  const api = await apiOf(CAROL);
+  const isCarolCalled = async () => (await api.attention(alice.id)).mention !== undefined;
+  await bob.composer.click();
+  await bob.type("Please @carol sign");
+  await expect.poll(isCarolCalled).toBe(true);
+  await bob.point(0, "carol", "select");
+  await bob.type("ali\n");
+  await expect.poll(() => mentionsIn(alice)).toEqual([`@alice=${ALICE}`]);
+  await expect.poll(isCarolCalled).toBe(false);
+  await (await apiOf(ALICE)).markRead(alice.id, alice.version);
+});
+
+test("a mention that is cut, split or composed in becomes text, until that is undone", async () => {
+  const { bob, conversation } = await bobComposes();
+  const { compose, commit } = await inputMethodOf(bob);
+  const shows = (text: string, ...mentions: string[]) =>
+    expect
+      .poll(() => [conversation.document?.messages[0]?.text, ...mentionsIn(conversation)])
+      .toEqual([text, ...mentions]);
+  await bob.type("@alice ");
+  for (const [key, text] of [
+    ["x", "@alxice "],
+    ["Delete", "@alce "],
+    ["Enter", "@al\nice "],
+  ] as const) {
+    await bob.point(0, "@al");
+    await bob.press(key);
+    await shows(text);
+    await bob.press("Control+z");
+    await shows("@alice ", `@alice=${ALICE}`);
+  }
+  await bob.point(0, "ice", "select");
+  await bob.press("Control+c", "Control+End", "Control+v");
+  await shows("@alice ice", `@alice=${ALICE}`);
+  await bob.point(0, "@al");
+  for (const step of ["か", "かな"]) await compose(step);
+  await commit("仮名");
+  await shows("@al仮名ice ice");
+});
+
+test("Enter after a bare @ ends the line", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type("Meet @\nnoon");
+  await expect.poll(stored).toBe("Meet @\nnoon");
+});
+
+test("the menu finds names with vowel signs and apostrophes", async () => {
+  const api = await apiOf(ALICE);
+  await api.rename("राजेश วิชัย O’Hara-Díaz");
+  onTestFinished(() => api.rename(""));
+  const { bob } = await bobComposes();
+  await bob.type("@");
+  await bob.page.getByRole("option", { name: "Hara" }).waitFor();
+  for (const typed of ["राज", "วิช", "O'H", "o’hara-d"]) {
+    await bob.type(` @${typed}`);
+    expect(await bob.page.getByRole("option").count(), typed).toBe(1);
+  }
 });

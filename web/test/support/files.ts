@@ -1,15 +1,17 @@
 import { expect } from "vitest";
+import { type Conversation, fileOf } from "../../src/client";
+import { bobComposes } from "./markup";
 import type { Person } from "./person";
 
 const WIDTH_PX = 900;
 
 export async function attach(
   person: Person,
-  file: { name: string; mimeType: string; buffer: Buffer },
+  ...files: { name: string; mimeType: string; buffer: Buffer }[]
 ): Promise<void> {
   const choosing = person.page.waitForEvent("filechooser");
   await person.button("Attach files").click();
-  await (await choosing).setFiles(file);
+  await (await choosing).setFiles(files);
 }
 
 /** As after a screenshot. */
@@ -29,4 +31,52 @@ export async function seesPicture({ page }: Person): Promise<void> {
   await expect
     .poll(() => picture.evaluate((image: HTMLImageElement) => image.naturalWidth))
     .toBe(WIDTH_PX);
+}
+
+/** Returns once their uploads have begun. */
+export async function attachNamed(person: Person, ...names: string[]): Promise<void> {
+  await attach(
+    person,
+    ...names.map((name) => ({ name, mimeType: "text/plain", buffer: Buffer.from(name) })),
+  );
+  await person.button(`Cancel ${names.at(-1)}`).waitFor();
+}
+
+/** Each upload waits until the returned function is given its name. */
+export async function holdUploads({ page }: Person): Promise<(name: string) => void> {
+  const released = new Set<string>();
+  const waiting = new Map<string, () => void>();
+  await page.route(/\/files\?/, async (route) => {
+    const name = new URL(route.request().url()).searchParams.get("name") ?? "";
+    if (!released.has(name)) await new Promise<void>((resolve) => waiting.set(name, resolve));
+    await route.continue();
+  });
+  return (name) => {
+    released.add(name);
+    waiting.get(name)?.();
+  };
+}
+
+/** The messages, with each file as its name in brackets. */
+export function named({ document }: Conversation): string[] {
+  return (document?.messages ?? []).map(({ items }) =>
+    items.slice().reduce((text, { char, attributes }) => {
+      const file = fileOf(attributes);
+      return text + (file ? `[${file.name}]` : char);
+    }, ""),
+  );
+}
+
+/** Bob, about to write a first message, whose uploads end when the test says. */
+export async function bobAttaches() {
+  const { bob, conversation: alice } = await bobComposes();
+  const release = await holdUploads(bob);
+  const arrive = async (...names: string[]) => {
+    for (const name of names) {
+      release(name);
+      await bob.page.locator(`article .file[data-file*="file-name=${name}&"]`).waitFor();
+    }
+  };
+  const becomes = (...texts: string[]) => expect.poll(() => named(alice)).toEqual(texts);
+  return { alice, bob, release, arrive, becomes };
 }

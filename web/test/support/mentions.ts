@@ -11,3 +11,16 @@ export async function mention(conversation: Conversation, whom: string, words = 
   });
   await saved(conversation);
 }
+
+/** Each run of text that calls someone, as `@bob=bob@beta.test`. */
+export function mentionsIn({ document }: Conversation): string[] {
+  return (document?.messages ?? []).flatMap(({ items }) => {
+    const runs: { text: string; whom: string | undefined }[] = [];
+    for (const { char, attributes } of items.slice()) {
+      const [last, whom] = [runs.at(-1), attributes.get("mention")];
+      if (last && last.whom === whom && char !== "@") last.text += char;
+      else runs.push({ text: char, whom });
+    }
+    return runs.flatMap(({ text, whom }) => (whom ? `${text}=${whom}` : []));
+  });
+}

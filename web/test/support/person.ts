@@ -6,10 +6,23 @@ import {
   type Page,
   type WebSocketRoute,
 } from "playwright-core";
-import { expect, inject, onTestFinished } from "vitest";
+import { beforeEach, expect, inject, onTestFinished } from "vitest";
 import { openContext } from "./browser";
 import { askingToGather, frameOf, type ServerKind } from "./fake-node";
-import { credentialsOf, homeOf, passwordOf } from "./federation";
+import {
+  ALICE,
+  BOB,
+  CAROL,
+  credentialsOf,
+  discardKeptText,
+  homeOf,
+  passwordOf,
+} from "./federation";
+
+// An earlier test's refused text would keep every page from saying "Saved".
+beforeEach(async () => {
+  await Promise.all([ALICE, BOB, CAROL].map(discardKeptText));
+});
 
 export interface Options extends BrowserContextOptions {
   /** Lets the test cut this person's sockets. */

@@ -28,7 +28,7 @@ export class Errands {
   constructor(
     private readonly address: string,
     private readonly api: HttpApi,
-    private readonly done: (kind: Kind, id: string) => void | Promise<void>,
+    private readonly done: (kind: Kind, id: string) => unknown,
   ) {}
 
   has(kind: Kind, id: string): boolean {

@@ -90,7 +90,9 @@ export class HeldTexts {
     const lasting = others.filter(({ id, first }) => !before || first <= (before.get(id) ?? 0));
     const numbers = new Map(others.map(({ id, last }) => [id, last]));
     // What is no longer held may have been refused, and must not seem saved meanwhile.
-    if (this.all.peek().some(({ id }) => !numbers.has(id))) await this.refused.loadFromServer();
+    const hasEnded = this.all.peek().some(({ id }) => !numbers.has(id));
+    if (hasEnded && !(await this.refused.loadFromServer()))
+      throw new Error("Its fate is not known.");
     if (others.length > (before ? lasting.length : 0)) this.refresh();
     this.numbers = numbers;
     this.lasting.value = lasting;

@@ -3,6 +3,8 @@ import type { HttpApi, RefusedText } from "../../client";
 import type { DeviceStore } from "./device-store";
 import type { Errands } from "./errands";
 
+const RETRY_MS = 2000;
+
 /** With what else the refusal undid, if this device saw it. */
 export type Refused = RefusedText & { readonly undone?: readonly string[] };
 
@@ -29,6 +31,8 @@ export class RefusedTexts {
   /** Whether the server keeps others, which it lists once these are discarded. */
   readonly more = signal(false);
   private readonly onServer = signal<readonly RefusedText[]>([]);
+  private retry: ReturnType<typeof setTimeout> | undefined;
+  private isClosed = false;
 
   constructor(
     private readonly api: HttpApi,
@@ -36,12 +40,22 @@ export class RefusedTexts {
     private readonly errands: Errands,
   ) {}
 
-  /** If the server cannot be asked, the next connection asks again. */
-  async loadFromServer(): Promise<void> {
+  /** Returns whether the server answered. If not, it is asked again. */
+  async loadFromServer(): Promise<boolean> {
     const page = await this.api.refusedPage().catch(() => undefined);
-    if (!page) return;
-    this.onServer.value = page.refused;
-    this.more.value = page.more === true;
+    clearTimeout(this.retry);
+    if (page) {
+      this.onServer.value = page.refused;
+      this.more.value = page.more === true;
+    } else if (!this.isClosed) {
+      this.retry = setTimeout(() => void this.loadFromServer(), RETRY_MS);
+    }
+    return page !== undefined;
+  }
+
+  close(): void {
+    this.isClosed = true;
+    clearTimeout(this.retry);
   }
 
   async discard({ id }: RefusedText): Promise<void> {

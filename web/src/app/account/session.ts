@@ -80,7 +80,7 @@ export class Session {
       () => true,
       () => this.held.refresh(),
     );
-    this.typing = new TypingStatus(this.client, store);
+    this.typing = new TypingStatus(this.address, this.client, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());
     this.client.inboxChanges.subscribe((id) => {
       this.mentions.noteChange(id);
@@ -161,6 +161,7 @@ export class Session {
     this.mentions.close();
     this.errands.close();
     this.held.close();
+    this.refused.close();
     this.client.close();
     this.typing.close();
     this.store.release();

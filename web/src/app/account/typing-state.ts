@@ -1,5 +1,5 @@
-/** From the best to the worst. */
-const PLACES = ["saved", "saving", "held", "device", "tab"] as const;
+/** From the best to the worst. A file is "uploading", or "unadded" once that has failed. */
+const PLACES = ["saved", "saving", "held", "device", "uploading", "unadded", "tab"] as const;
 
 export type TypingPlace = (typeof PLACES)[number];
 

@@ -1,5 +1,6 @@
 import { computed, signal } from "@preact/signals";
 import type { Client, Wait } from "../../client";
+import { uploads } from "../files/uploads";
 import type { DeviceStore } from "./device-store";
 import { SAVED, type TypingState, worstOf } from "./typing-state";
 
@@ -10,7 +11,7 @@ const MANY_WRITERS = 50;
 
 /** Where all that one account has typed on this device is, in any conversation and any tab. */
 export class TypingStatus {
-  /** This tab's, one for each writer with unsaved edits. */
+  /** This tab's, one for each writer with unsaved edits, and for each file that is not in its message. */
   private readonly own = signal<readonly TypingState[]>([]);
   readonly all = computed(() => [
     ...this.own.value,
@@ -19,11 +20,21 @@ export class TypingStatus {
       inAnotherTab: true,
     })),
   ]);
+  private readonly files = computed(() =>
+    uploads.value
+      .filter(({ destination }) => destination.address === this.address)
+      .map(({ destination: { conversation }, trouble }): TypingState => ({
+        ...SAVED,
+        place: trouble.value ? "unadded" : "uploading",
+        conversation,
+      })),
+  );
   private readonly stops: (() => void)[];
   private reported = "";
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
+    private readonly address: string,
     private readonly client: Client,
     private readonly store: DeviceStore,
   ) {
@@ -31,7 +42,11 @@ export class TypingStatus {
     const update = () => {
       if (this.own.peek().length < MANY_WRITERS) this.update();
     };
-    this.stops = [client.saveChanges.subscribe(update), store.writes.subscribe(update)];
+    this.stops = [
+      client.saveChanges.subscribe(update),
+      store.writes.subscribe(update),
+      this.files.subscribe(update),
+    ];
   }
 
   /** Whether closing the tab now could lose something that the server lacks. */
@@ -50,7 +65,10 @@ export class TypingStatus {
 
   private update(): void {
     const { client, store } = this;
-    const states = client.waits().map((wait) => this.stateOf(wait));
+    const states = client
+      .waits()
+      .map((wait) => this.stateOf(wait))
+      .concat(this.files.peek());
     if (store.failed && store.hasUnwrittenRefusal) states.push({ ...SAVED, place: "tab" });
     if (states.length > 0 && !this.timer) {
       this.timer = setTimeout(() => {

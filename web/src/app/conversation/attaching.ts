@@ -1,9 +1,24 @@
-import { ANCHOR_MARKER, attributesOfFile, type FileInfo, newSecret } from "../../client";
-import type { MessageEditor } from "../editor/message-editor";
+import {
+  ANCHOR_MARKER,
+  attributesOfFile,
+  type FileInfo,
+  type Item,
+  LINE_MARKER,
+  type Message,
+  newSecret,
+  type Span,
+  UndoHistory,
+} from "../../client";
+import type { Session } from "../account/session";
+import { historyOf, type MessageEditor } from "../editor/message-editor";
 import { isPicture } from "../files/shelf";
-import { Upload } from "../files/uploads";
+import { type Destination, Upload, uploads } from "../files/uploads";
+import { isUnanswered } from "../ui/explanations";
 import { toast } from "../ui/toasts";
+import { isGone } from "./outline";
 import type { Stage } from "./stage";
+
+const DELETED = "Its message has been deleted. Try again to add it as a message of its own.";
 
 export function chooseFiles(stage: Stage, editor: MessageEditor): void {
   const input = Object.assign(document.createElement("input"), { type: "file", multiple: true });
@@ -14,34 +29,94 @@ export function chooseFiles(stage: Stage, editor: MessageEditor): void {
 /** Uploads files in turn, and puts each where the caret is now, whatever is typed meanwhile. */
 export async function attach(
   stage: Stage,
-  { message, itemAtSelectionEnd }: MessageEditor,
+  editor: MessageEditor,
   files: readonly File[],
 ): Promise<void> {
-  const { session, id, shelf } = stage;
-  let left = itemAtSelectionEnd;
+  editor.endUndoStep();
+  const queue = files.map((file) => new Upload(file, new Attachment(stage, editor)));
+  for (const upload of queue) await upload.run(stage.session);
+}
 
-  const place = async (file: FileInfo, key: string) => {
-    const { current } = stage;
-    const span = { text: ANCHOR_MARKER, attributes: attributesOfFile(file) };
-    const target = current === stage ? message : current.document.message(message.id);
-    if (!target || !current.list || !current.canEdit()) {
-      await session.api.post(id, message.parent, [span], key);
-      toast(`${file.name} was added as a message of its own.`);
-      return;
+/** The place that a file was given, in its message and among the steps of undo, until it arrives. */
+class Attachment implements Destination {
+  readonly address: string;
+  readonly conversation: string;
+  readonly message: Message;
+  private readonly left: Item | undefined;
+  private readonly wasGone: boolean;
+  private readonly turn = UndoHistory.takeTurn();
+  /** Those that were attached before it, and had not arrived by then. */
+  private readonly ahead = uploads.value.map(({ destination }) => destination);
+  private item: Item | undefined;
+  private hasLostMessage = false;
+  private key = newSecret();
+
+  constructor(
+    private readonly stage: Stage,
+    { message, itemAtSelectionEnd }: MessageEditor,
+  ) {
+    this.address = stage.author;
+    this.conversation = stage.id;
+    this.message = message;
+    this.left = itemAtSelectionEnd;
+    this.wasGone = isGone(message);
+  }
+
+  async receive(info: FileInfo, file: File, session: Session): Promise<void> {
+    const { current } = this.stage;
+    const span = { text: ANCHOR_MARKER, attributes: attributesOfFile(info) };
+    const target =
+      current === this.stage ? this.message : current.document.message(this.message.id);
+    if (isPicture(file)) current.shelf.keep(info, Promise.resolve(file));
+    if (!target || !current.list || !current.canEdit() || this.hasLostMessage) {
+      await this.post(span, session);
+      toast(`${info.name} was sent as a message of its own.`);
+    } else if (isGone(target) && !this.wasGone) {
+      this.hasLostMessage = true;
+      throw new Error(DELETED);
+    } else {
+      this.insert(span, current, target);
     }
-    const editor = current.editors.get(target.id);
-    if (editor) left = editor.insertFile(file, left);
-    else current.edit(target, (edits) => edits.insert(target, target.items.slice().at(-1), [span]));
-  };
+  }
 
-  const queue = files.map((file) => {
-    const key = newSecret();
-    return new Upload(session.api, id, file, (info) => {
-      if (isPicture(file)) shelf.keep(info, Promise.resolve(file));
-      return place(info, key);
-    });
-  });
-  for (const upload of queue) await upload.run();
+  private async post(span: Span, { api }: Session): Promise<void> {
+    try {
+      await api.post(this.conversation, this.message.parent, [span], this.key);
+    } catch (error) {
+      // A repeat would only get the same refusal.
+      if (!isUnanswered(error)) this.key = newSecret();
+      throw error;
+    }
+  }
+
+  /** The editor shows it as it does others' edits, which spare the selection and a composition. */
+  private insert(span: Span, stage: Stage, message: Message): void {
+    const left = this.leftIn(message);
+    const write = () => {
+      stage.edit(message, (edits) => {
+        [this.item] = edits.insert(message, left, [span]);
+        historyOf(message).recordLate(edits.effects.slice(-1), this.turn);
+      });
+      if (!this.item) throw new Error("Its message could not take it.");
+      return this.item;
+    };
+    const editor = stage.editors.get(message.id);
+    if (editor) editor.passCaretOver(left, write);
+    else write();
+  }
+
+  private leftIn({ items }: Message): Item | undefined {
+    const arrived = this.ahead.map((it) => it instanceof Attachment && items.heirOf(it.item));
+    // A new snapshot knows nothing of the old one's items.
+    let left = this.left && (items.heirOf(this.left) ?? items.before(items.length));
+    const position = items.visiblePositionAfter(left);
+    for (const [i, next] of items.slice(position, position + arrived.length + 1).entries()) {
+      const describesFirstLine = position + i === 0 && next.char === LINE_MARKER;
+      if (!describesFirstLine && !arrived.includes(next)) break;
+      left = next;
+    }
+    return left;
+  }
 }
 
 /** For the list of messages: files that are dropped beside the editors go into a new message. */

@@ -12,7 +12,6 @@ import { Stage } from "./stage";
 import { Notices } from "./status";
 import { Toolbar } from "./toolbar";
 import { useChanges, useLive } from "./use-changes";
-import { UploadList } from "../files/upload-list";
 
 const ABSENCES: Partial<Record<Access, string>> = {
   loading: "Opening…",
@@ -99,7 +98,6 @@ function OpenConversation({
       <Notices conversation={conversation} />
       <Banners stage={stage} conversation={conversation} />
       <MessageList stage={stage} />
-      <UploadList />
     </>
   );
 }

@@ -1,6 +1,7 @@
 import { ANCHOR_MARKER, attributesOf, type Edits, type Item, type Message } from "../../client";
 import type { Action } from "../editor/formats";
 import type { MessageEditor } from "../editor/message-editor";
+import { uploads } from "../files/uploads";
 import { toast } from "../ui/toasts";
 import { openLinkDialog } from "./link-dialog";
 import { isGone, plainText } from "./outline";
@@ -80,7 +81,10 @@ export class MessageActions {
     const { current } = this.stage;
     const message = current.document.message(id);
     if (!current.canEdit()) toast("The message was not deleted, since you cannot edit just now.");
-    else if (message) current.actions.delete(message);
+    else if (message) {
+      current.actions.delete(message);
+      for (const upload of uploads.value) if (upload.destination.message.id === id) upload.end();
+    }
     current.actions.leave();
   }
 

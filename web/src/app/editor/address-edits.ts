@@ -1,7 +1,11 @@
 // A link that shows its own address never leads elsewhere, so it follows an edit of that text.
+// A mention ends at such an edit.
+import type { Transaction } from "prosemirror-state";
 import { ReplaceStep, Transform } from "prosemirror-transform";
+import { RESTYLES } from "./commands";
 import { type LinkRange, linksInLine } from "./link-commands";
 import { addressIn, isAddress, MAX_LINK_LENGTH } from "./links";
+import { BRINGS_MENTIONS, endChangedMentions } from "./mention-edits";
 import { schema } from "./schema";
 
 /** What may go on from an address. In some scripts the sentence does, with no space. */
@@ -12,7 +16,7 @@ const SENTENCE = /(?:\.\.|--).*$/;
 /** A Markdown rule's first mark, which the same after the address would close. */
 const OPEN_MARK = /(?:^|\s)[_~]/;
 
-/** Redrawing a link would break off a composition, so its edits are followed once it has ended. */
+/** Redrawing a link or a mention would break off a composition, so its edits are followed once it has ended. */
 export class AddressEdits {
   private composed: Transform | undefined;
   /** The address whose end was deleted and is being typed anew. Only its link takes in text. */
@@ -25,16 +29,20 @@ export class AddressEdits {
   }
 
   /** Adds the steps that links need, and says what they follow, if there are any. */
-  follow(tr: Transform, isComposing: boolean): "composition" | "edit" | undefined {
-    let composed = this.composed?.doc.eq(tr.before) ? this.composed : undefined;
-    if (isComposing && tr.docChanged) composed ??= new Transform(tr.before);
+  follow(tr: Transaction, isComposing: boolean): "composition" | "edit" | undefined {
+    // A mention may be chosen in the middle of a composition, and then replaces it.
+    const isTyped = !tr.getMeta(BRINGS_MENTIONS) && !tr.getMeta(RESTYLES);
+    let composed = isTyped && this.composed?.doc.eq(tr.before) ? this.composed : undefined;
+    if (isTyped && isComposing && tr.docChanged) composed ??= new Transform(tr.before);
     for (const step of tr.steps) composed?.step(step);
     this.composed = isComposing ? composed : undefined;
     if (isComposing) return undefined;
     const steps = tr.steps.length;
     if (composed) this.followEdit(tr, composed);
+    if (composed) endChangedMentions(tr, composed, true);
     if (tr.steps.length > steps) return "composition";
     this.followEdit(tr, tr);
+    endChangedMentions(tr, tr, isTyped);
     return tr.steps.length > steps ? "edit" : undefined;
   }
 

@@ -208,7 +208,9 @@ export const joinWithNext: Command = (state, dispatch) => {
     dispatch?.(state.tr.delete($from.before(), $from.after()).scrollIntoView());
     return true;
   }
-  const [first = ""] = lineAttrs(next).continues ? next.textContent : "";
+  const [first = ""] = lineAttrs(next).continues
+    ? next.textBetween(0, next.content.size, null, " ")
+    : "";
   dispatch?.(state.tr.delete($from.pos, $from.pos + 2 + first.length).scrollIntoView());
   return true;
 };

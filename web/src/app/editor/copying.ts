@@ -1,6 +1,7 @@
 // What goes on the clipboard: real lists for other programs, and each line's attributes for this one.
 import { DOMSerializer, Fragment, type Node, Slice } from "prosemirror-model";
 import { Plugin, type Selection } from "prosemirror-state";
+import { withWholeMentions } from "./mention-edits";
 import { Numbering } from "./numbering";
 import { isList, lineAttrs, PLAIN_LINE, schema } from "./schema";
 
@@ -10,6 +11,10 @@ const numbers = new WeakMap<Node, number>();
 const standard = DOMSerializer.fromSchema(schema);
 
 class ListSerializer extends DOMSerializer {
+  constructor(private readonly conversation: string) {
+    super(standard.nodes, standard.marks);
+  }
+
   override serializeFragment(lines: Fragment, options: { document?: Document } = {}) {
     const page = options.document ?? document;
     const all = page.createDocumentFragment();
@@ -20,6 +25,8 @@ class ListSerializer extends DOMSerializer {
       const element = standard.serializeNode(node, options) as HTMLElement;
       element.dataset.lattice = "";
       for (const anchor of element.querySelectorAll(".anchor")) anchor.replaceChildren();
+      for (const file of element.querySelectorAll<HTMLElement>(".file"))
+        file.dataset.conversation = this.conversation;
       const item = isList(line) ? element.querySelector("li") : null;
       const depth = Math.min(indent, lists.length);
       if (!item) {
@@ -59,7 +66,7 @@ function copiedLines(slice: Slice, { $from, $to }: Selection): Slice {
   const first = $from.index(0);
   const shown = $from.doc.children.map((line) => numbering.count(lineAttrs(line))).slice(first);
   const lines: Node[] = [];
-  const children = slice.content.content;
+  const children = withWholeMentions(slice.content, $from, $to).content;
   children.forEach((node, i) => {
     const { continues } = lineAttrs(node);
     const previous = continues ? lines.pop() : undefined;
@@ -91,10 +98,11 @@ function prefixOf(node: Node): string {
   return line === "bullet" ? `${margin}- ` : margin;
 }
 
-export const copying = new Plugin({
-  props: {
-    transformCopied: (slice, view) => copiedLines(slice, view.state.selection),
-    clipboardSerializer: new ListSerializer(standard.nodes, standard.marks),
-    clipboardTextSerializer: plainText,
-  },
-});
+export const copying = (conversation: string) =>
+  new Plugin({
+    props: {
+      transformCopied: (slice, view) => copiedLines(slice, view.state.selection),
+      clipboardSerializer: new ListSerializer(conversation),
+      clipboardTextSerializer: plainText,
+    },
+  });

@@ -69,6 +69,8 @@ export interface Pasted {
   /** Whether there is more than the descriptions of pictures. */
   readonly hasText: boolean;
   readonly hasPictures: boolean;
+  /** The conversation that its files were copied from. */
+  readonly origin: string | undefined;
 }
 
 export function readHtml(html: string): Pasted {
@@ -92,6 +94,7 @@ class Reader implements Pasted {
   readonly lines: EditorNode[] = [];
   hasText = false;
   hasPictures = false;
+  origin: string | undefined;
   private attrs = PLAIN_LINE;
   private content: EditorNode[] = [];
   /** Collapsed white space, which counts only if more text follows on the line. */
@@ -292,6 +295,7 @@ class Reader implements Pasted {
 
   private file(element: HTMLElement, context: Context): void {
     const attrs = fileFromDom(element);
+    this.origin = element.dataset.conversation;
     if (attrs) this.add(schema.nodes.file.create(attrs, null, context.marks), context);
   }
 

@@ -4,6 +4,7 @@ import { InputRule, inputRules } from "prosemirror-inputrules";
 import type { ResolvedPos } from "prosemirror-model";
 import { keydownHandler } from "prosemirror-keymap";
 import { type Command, type EditorState, Plugin, type Transaction } from "prosemirror-state";
+import { ANCHOR_MARKER } from "../../client";
 import { setLine } from "./commands";
 import { addressIn, linkFromInput } from "./links";
 import { Numbering } from "./numbering";
@@ -116,7 +117,7 @@ function isCall(before: string, target: string): boolean {
 }
 
 const namedLink = rule(
-  /\[([^[\]]+)\]\((\S+)\)$/,
+  /\[([^[\]]+)\]\(([^\s\ufffc]+)\)$/,
   (state, [, text = "", target = ""], start, end) => {
     const href = linkFromInput(target);
     const to = start + 1 + text.length;
@@ -178,8 +179,8 @@ export const endFence: Command = (state, dispatch) => {
     dispatch?.(state.tr.setSelection(state.selection));
     return true;
   }
-  const opens =
-    empty && $from.pos === $from.end() && /^```[\w+#.-]*$/.test($from.parent.textContent);
+  const line = state.doc.textBetween($from.start(), $from.end(), null, ANCHOR_MARKER);
+  const opens = empty && $from.pos === $from.end() && /^```[\w+#.-]*$/.test(line);
   if (!opens || lineAttrs($from.parent).line === "code") return false;
   const tr = state.tr.delete($from.start(), $from.pos);
   dispatch?.(setLine(tr, $from.before(), { line: "code", checked: false, start: null }));

@@ -34,7 +34,8 @@ export class MentionMenu {
       menu,
     );
     this.view.dom.setAttribute("aria-controls", ID);
-    this.view.dom.setAttribute("aria-activedescendant", `${ID}-${chosen}`);
+    if (chosen < 0) this.view.dom.removeAttribute("aria-activedescendant");
+    else this.view.dom.setAttribute("aria-activedescendant", `${ID}-${chosen}`);
     const { left, top, bottom } = this.view.coordsAtPos(position);
     // A phone's keyboard may cover the window's lower part.
     const floor = visualViewport ? visualViewport.offsetTop + visualViewport.height : innerHeight;

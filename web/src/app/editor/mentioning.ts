@@ -1,4 +1,5 @@
 // Typing @ offers the participants. Only choosing one alerts them: `LocalEdits` silences the rest.
+import { chainCommands } from "prosemirror-commands";
 import { keydownHandler } from "prosemirror-keymap";
 import { DOMSerializer } from "prosemirror-model";
 import { type Command, type EditorState, Plugin, PluginKey } from "prosemirror-state";
@@ -7,13 +8,14 @@ import { nameOf } from "../account/names";
 import { fold } from "../ui/highlight";
 import { ALERTS } from "./local-edits";
 import { OTHERS } from "./markdown-rules";
+import { BRINGS_MENTIONS, mentionAt } from "./mention-edits";
 import { MentionMenu } from "./mention-menu";
 import { lineAttrs, mentionToDom, schema, whomOf } from "./schema";
 
 const MOST_OFFERED = 8;
 const LONGEST_TYPED = 100;
 /** After a letter or a slash, it is part of an address. */
-const TYPED = /(?<![\p{scx=Latn}\d._+/@-])@([\p{L}\d._+@-]*)$/u;
+const TYPED = /(?<![\p{scx=Latn}\d._+/@-])@([\p{L}\p{M}\p{N}\p{Join_Control}._+@'’-]*)$/u;
 
 export interface Mentionable {
   /** Whoever is using the editor. */
@@ -26,17 +28,15 @@ interface Offer {
   /** What follows the @, up to the caret. */
   readonly typed: string;
   readonly people: readonly string[];
+  /** -1 while nobody is: after a bare @, Enter still ends the line. */
   readonly chosen: number;
 }
 
 const key = new PluginKey<Offer | undefined>("mentioning");
 
 function isCalled(address: string, typed: string): boolean {
-  return (
-    nameOf(address)
-      ?.split(/[ -]/)
-      .some((word) => fold(word).startsWith(fold(typed))) ?? false
-  );
+  const words = (text: string) => ` ${fold(text).replace(/[-'’]/g, " ")}`;
+  return words(nameOf(address) ?? "").includes(words(typed));
 }
 
 /** Those whose address starts so, then those with a part or a name that does. Everyone comes last. */
@@ -63,7 +63,7 @@ function offerAt({ selection, doc }: EditorState, host: Mentionable): Offer | un
   if ([code, link, mention].some((mark) => doc.rangeHasMark(from - typed.length - 1, from, mark)))
     return undefined;
   const people = matching(typed, host);
-  return people.length > 0 ? { typed, people, chosen: 0 } : undefined;
+  return people.length > 0 ? { typed, people, chosen: typed ? 0 : -1 } : undefined;
 }
 
 function change(next: (offer: Offer) => Offer | undefined): Command {
@@ -75,13 +75,16 @@ function change(next: (offer: Offer) => Offer | undefined): Command {
 }
 
 const move = (by: number) =>
-  change((it) => ({ ...it, chosen: (it.chosen + by + it.people.length) % it.people.length }));
+  change((it) => ({
+    ...it,
+    chosen: (Math.max(it.chosen + by, -1) + it.people.length) % it.people.length,
+  }));
 const close = change(() => undefined);
 
 const deleteMention: Command = ({ selection: { empty, $from, from }, tr }, dispatch) => {
-  const before = $from.nodeBefore;
-  if (!empty || !before || !schema.marks.mention.isInSet(before.marks)) return false;
-  dispatch?.(tr.delete(from - before.nodeSize, from).removeStoredMark(schema.marks.mention));
+  const mention = mentionAt($from);
+  if (!empty || mention?.to !== from) return false;
+  dispatch?.(tr.delete(mention.from, from).removeStoredMark(schema.marks.mention));
   return true;
 };
 
@@ -102,7 +105,7 @@ export function mentioning(host: Mentionable): Plugin {
         schema.text(`@${labelOf(whom)}`, schema.marks.mention.create({ whom }).addToSet(marks)),
         schema.text(following, marks),
       ]);
-      dispatch?.(tr.setMeta(ALERTS, true).scrollIntoView());
+      dispatch?.(tr.setMeta(ALERTS, true).setMeta(BRINGS_MENTIONS, true).scrollIntoView());
       return true;
     };
   return new Plugin<Offer | undefined>({
@@ -121,7 +124,7 @@ export function mentioning(host: Mentionable): Plugin {
         ArrowDown: move(1),
         ArrowUp: move(-1),
         Enter: complete(),
-        Tab: complete(),
+        Tab: chainCommands(complete(), move(1)),
         Escape: close,
         Backspace: deleteMention,
       }),

@@ -9,7 +9,6 @@ import {
 import { DecorationSet, EditorView } from "prosemirror-view";
 import {
   type Edits,
-  type FileInfo,
   type Item,
   type LocalDocument,
   type Message,
@@ -28,6 +27,7 @@ import { actionKeys, editingKeys } from "./keys";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
 import { LocalEdits } from "./local-edits";
 import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
+import { mentionAt } from "./mention-edits";
 import { type Mentionable, mentioning } from "./mentioning";
 import { pasting } from "./pasting";
 import { pointer } from "./pointer";
@@ -62,6 +62,12 @@ const COMPOSITION_END_MS = 30;
 /** Outlives editors, which come and go as the list scrolls. */
 const histories = new WeakMap<Message, UndoHistory>();
 
+export function historyOf(message: Message): UndoHistory {
+  const history = histories.get(message) ?? new UndoHistory(message);
+  histories.set(message, history);
+  return history;
+}
+
 /** Lets undo go on in a document that replaces another. */
 export function carryHistories(from: LocalDocument, to: LocalDocument): void {
   for (const message of from.messages) {
@@ -72,6 +78,7 @@ export function carryHistories(from: LocalDocument, to: LocalDocument): void {
 
 /** What an editor needs of the conversation around it. */
 export interface EditorHost extends Mentionable {
+  readonly id: string;
   readonly showAuthors: boolean;
   readonly shelf: Shelf;
   attach(editor: MessageEditor, files: readonly File[]): void;
@@ -124,8 +131,7 @@ export class MessageEditor {
     readonly message: Message,
     private readonly host: EditorHost,
   ) {
-    this.history = histories.get(message) ?? new UndoHistory(message);
-    histories.set(message, this.history);
+    this.history = historyOf(message);
     this.projection = new Projection(message, host.showAuthors);
     this.projection.hiddenAnchors = new Set(this.anchorsWithoutReply());
     this.shownRevision = this.wholeRevision = message.revision;
@@ -134,10 +140,10 @@ export class MessageEditor {
       ...markdownTyping(() => this.revert("undo")),
       editingKeys,
       actionKeys((action) => this.perform(action)),
-      copying,
+      copying(host.id),
       pasting({
         isReply: (id) => host.isReplyTo(message, id),
-        hasFile: (digest) => host.shelf.seen.has(digest),
+        hasFile: (digest, origin) => origin === host.id || host.shelf.seen.has(digest),
         attach: (files) => host.attach(this, files),
       }),
       pointer((id) => host.openMessage(id)),
@@ -211,8 +217,10 @@ export class MessageEditor {
     return { message, anchor: projection.itemBefore(anchor), head: projection.itemBefore(head) };
   }
 
+  /** Where a file or an inline reply goes. That is never inside a mention. */
   get itemAtSelectionEnd(): Item | undefined {
-    return this.projection.itemBefore(this.view.state.selection.to);
+    const { $to } = this.view.state.selection;
+    return this.projection.itemBefore(mentionAt($to)?.to ?? $to.pos);
   }
 
   /** Focuses the editor and runs a command, as a toolbar button does. */
@@ -221,15 +229,24 @@ export class MessageEditor {
     command(this.view.state, this.view.dispatch, this.view);
   }
 
-  /** Inserts a file after an item, as an edit that can be undone. Returns the file's item. */
-  insertFile(file: FileInfo, left: Item | undefined): Item | undefined {
+  /** `insert` adds an item to the message, after `left`. A caret that stands there goes on after it. */
+  passCaretOver(left: Item | undefined, insert: () => Item): void {
+    const { view } = this;
     this.catchUp();
-    const { tr } = this.view.state;
-    const isOwn = !left || this.message.items.hasAll([left]);
-    const position =
-      (isOwn ? this.projection.positionAfter(left) : undefined) ?? tr.doc.content.size - 1;
-    this.view.dispatch(tr.insert(position, schema.nodes.file.create({ file })));
-    return this.projection.itemBefore(position + 1);
+    if (view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
+    const { anchor, head } = this.place;
+    const isThere =
+      anchor === head &&
+      this.projection.positionAfter(head) === this.projection.positionAfter(left);
+    const caret = insert();
+    if (!isThere || view.composing) return;
+    this.show({ caret });
+    this.host.used(this, false);
+  }
+
+  /** What is typed next is undone apart from what was typed so far. */
+  endUndoStep(): void {
+    this.typing = undefined;
   }
 
   focusAtEnd(): void {

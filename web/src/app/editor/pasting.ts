@@ -7,6 +7,7 @@ import { readHtml } from "./html-lines";
 import { insertLines } from "./insert-lines";
 import { pasteAddress } from "./link-commands";
 import { addressIn, isAddress, isShortened } from "./links";
+import { BRINGS_MENTIONS } from "./mention-edits";
 import { lineAfter, lineAttrs, replyOf, schema, fileIn } from "./schema";
 
 const ONLY_TEXT = "Pictures inside a page are left out. Copy a picture by itself, or attach it.";
@@ -16,18 +17,21 @@ const FOREIGN_FILE = "Files of another conversation are left out. Download and a
 interface Target {
   /** Whether a message replies to the one being edited. */
   isReply(id: number): boolean;
-  hasFile(digest: string): boolean;
+  /** `origin` is the conversation that the file was copied from. */
+  hasFile(digest: string, origin: string | undefined): boolean;
   attach(files: readonly File[]): void;
 }
 
 export function pasting(around: Target): Plugin {
-  const insert = (view: EditorView, tr: Transaction, lines: readonly Node[]) => {
+  const insert = (view: EditorView, tr: Transaction, data: DataTransfer, asText = false) => {
+    const lines = withOwnFiles(linesOf(data, tr, asText), data, around);
+    if (lines.length === 0) return;
     tr.deleteSelection();
     insertLines(
       tr,
-      withOwnAnchors(withOwnFiles(lines, around), tr.doc, (id) => around.isReply(id)),
+      withOwnAnchors(lines, tr.doc, (id) => around.isReply(id)),
     );
-    view.dispatch(tr.scrollIntoView());
+    view.dispatch(tr.setMeta(BRINGS_MENTIONS, true).scrollIntoView());
   };
   return new Plugin({
     props: {
@@ -50,10 +54,10 @@ export function pasting(around: Target): Plugin {
         }
         const { state } = view;
         const text = textOf(clipboardData).trim();
-        if (isAddress(text) && !isShortened(text) && !asText && !isInCode(state.tr))
+        const isOnlyAddress = isAddress(text) && !isShortened(text) && !hasAtoms(clipboardData);
+        if (isOnlyAddress && !asText && !isInCode(state.tr))
           return pasteAddress(text)(state, view.dispatch);
-        const lines = linesOf(clipboardData, state.tr, asText);
-        if (lines.length > 0) insert(view, state.tr, lines);
+        insert(view, state.tr, clipboardData, asText);
         return true;
       },
 
@@ -71,8 +75,7 @@ export function pasting(around: Target): Plugin {
           around.attach([...data.files]);
           return true;
         }
-        const lines = linesOf(data, tr, false);
-        if (lines.length > 0) insert(view, tr, lines);
+        insert(view, tr, data);
         return true;
       },
     },
@@ -100,12 +103,24 @@ function isOnlyFiles(data: DataTransfer): boolean {
   return data.files.length > 0 && !readHtml(data.getData("text/html")).hasText;
 }
 
-/** Bytes belong to one conversation, so an item from another would show nothing. */
-function withOwnFiles(lines: readonly Node[], around: Target): Node[] {
+/** Bytes belong to one conversation, so an item from another would show nothing. No lines if that was all. */
+function withOwnFiles(lines: Node[], data: DataTransfer, around: Target): Node[] {
+  if (!hasAtoms(data)) return lines;
+  const { origin } = readHtml(data.getData("text/html"));
   const belongs = (node: Node) =>
-    node.type !== schema.nodes.file || around.hasFile(fileIn(node).digest);
-  if (!lines.every((line) => line.children.every(belongs))) toast(FOREIGN_FILE);
-  return lines.map((line) => line.type.create(line.attrs, line.children.filter(belongs)));
+    node.type !== schema.nodes.file || around.hasFile(fileIn(node).digest, origin);
+  if (lines.every((line) => line.children.every(belongs))) return lines;
+  toast(FOREIGN_FILE);
+  const rest = lines.map((line) => line.type.create(line.attrs, line.children.filter(belongs)));
+  return rest.some((line) => line.textBetween(0, line.content.size, null, "file").trim())
+    ? rest
+    : [];
+}
+
+/** Whether it was copied from a message with files or inline replies, which its plain text lacks. */
+function hasAtoms(data: DataTransfer): boolean {
+  const html = data.getData("text/html");
+  return html.includes(" data-lattice") && / data-(file|reply)=/.test(html);
 }
 
 function textOf(data: DataTransfer): string {
@@ -120,6 +135,7 @@ function isInCode({ selection: { $from } }: Transaction): boolean {
 function linesOf(data: DataTransfer, tr: Transaction, asText: boolean): Node[] {
   const text = textOf(data);
   const inCodeBlock = lineAttrs(tr.selection.$from.parent).line === "code";
+  if (inCodeBlock && hasAtoms(data)) return unstyled(readHtml(data.getData("text/html")).lines, tr);
   const html = text && (asText || inCodeBlock) ? "" : data.getData("text/html");
   const { lines, hasPictures, hasText } = readHtml(html);
   const leavesOut = hasPictures || (!hasText && (data.files.length > 0 || (html !== "" && !text)));
@@ -128,18 +144,28 @@ function linesOf(data: DataTransfer, tr: Transaction, asText: boolean): Node[] {
   return (leavesOut ? text.trim() : text) ? linesOfText(text, tr, !asText) : [];
 }
 
-/** Keeps empty lines, and lets a code block or a list go on. */
+/** Keeps empty lines. */
 function linesOfText(text: string, tr: Transaction, links = false): Node[] {
-  const { $from } = tr.selection;
+  const marks = tr.selection.$from.marks();
+  const nodesOf = links && !isInCode(tr) ? withLinks : textNodes;
+  return linesGoingOn(
+    text.split(/\r\n?|\n/).map((line) => nodesOf(line, marks)),
+    tr,
+  );
+}
+
+function unstyled(lines: readonly Node[], tr: Transaction): Node[] {
+  const marks = tr.selection.$from.marks();
+  return linesGoingOn(
+    lines.map(({ children }) => children.map((node) => node.mark(marks))),
+    tr,
+  );
+}
+
+/** Lets a code block or a list go on. */
+function linesGoingOn(contents: readonly Node[][], { selection: { $from } }: Transaction): Node[] {
   const attrs = $from.depth > 0 ? lineAfter(lineAttrs($from.parent)) : null;
-  return text
-    .split(/\r\n?|\n/)
-    .map((line, i) =>
-      schema.nodes.line.create(
-        i > 0 ? attrs : null,
-        links && !isInCode(tr) ? withLinks(line, $from.marks()) : textNodes(line, $from.marks()),
-      ),
-    );
+  return contents.map((content, i) => schema.nodes.line.create(i > 0 ? attrs : null, content));
 }
 
 function textNodes(text: string, marks: readonly Mark[]): Node[] {

@@ -66,9 +66,9 @@ function partAtBreaks(block: Element): void {
     const rest = new Range();
     rest.selectNodeContents(block);
     rest.setStart(found.endContainer, found.endOffset);
-    if (!rest.toString() && !rest.cloneContents().querySelector("br, .anchor")) {
+    if (!rest.toString() && !rest.cloneContents().querySelector("br, .anchor, .file")) {
       if (found.toString()) found.deleteContents();
-      if (!block.textContent && !block.querySelector("br"))
+      if (!block.textContent && !block.querySelector("br, .file"))
         block.append(document.createElement("br"));
       return;
     }

@@ -1,30 +1,41 @@
 import { X } from "lucide-preact";
-import { useSession } from "../account/session";
+import type { Session } from "../account/session";
+import { hrefOf, route } from "../shell/route";
 import { IconButton } from "../ui/controls";
 import { type Upload, uploads } from "./uploads";
 
-export function UploadList() {
-  const { api } = useSession();
+/** All of this tab's, whoever is signed in, since closing it would lose them. */
+export function UploadList({ session }: { session?: Session }) {
   return (
     <div class="uploads" role="status">
-      {uploads.value.map((it) => it.api === api && <UploadRow key={it} upload={it} />)}
+      {uploads.value.map((it) => (
+        <UploadRow key={it} upload={it} session={session} />
+      ))}
     </div>
   );
 }
 
-function UploadRow({ upload }: { upload: Upload }) {
+function UploadRow({ upload, session }: { upload: Upload; session: Session | undefined }) {
+  const { address, conversation } = upload.destination;
+  const isOwn = session?.address === address;
   const { name, size } = upload.file;
   const trouble = upload.trouble.value;
   return (
     <div class={trouble ? "notice danger" : "notice"}>
       <span>
-        <b dir="auto">{name}</b> {trouble && `was not added. ${trouble}`}
+        <b dir="auto">{name}</b> {!isOwn && `from ${address} `}
+        {isOwn && conversation !== route.value.conversation && (
+          <>
+            for <a href={hrefOf({ conversation })}>another conversation</a>{" "}
+          </>
+        )}
+        {trouble && `was not added. ${trouble}`}
       </span>
       {!trouble && (
         <progress value={upload.sentBytes.value} max={size || 1} aria-label={`Uploading ${name}`} />
       )}
-      {trouble && !upload.isTooLarge && (
-        <button class="button" onClick={() => void upload.run()}>
+      {trouble && isOwn && !upload.isTooLarge && (
+        <button class="button" onClick={() => void upload.run(session)}>
           Try again
         </button>
       )}

@@ -2,12 +2,13 @@
 import { signal } from "@preact/signals";
 import {
   type FileInfo,
-  type HttpApi,
   HttpError,
+  type Message,
   MOST_FILE_BYTES,
   safeFileName,
   type Sender,
 } from "../../client";
+import type { Session } from "../account/session";
 import { troubleOf } from "./file-view";
 import { sizeLabel } from "./saving";
 import { isPicture } from "./shelf";
@@ -16,19 +17,27 @@ import { isPicture } from "./shelf";
 export const uploads = signal<readonly Upload[]>([]);
 
 addEventListener("beforeunload", (event) => {
-  if (uploads.value.some(({ trouble }) => !trouble.value)) event.preventDefault();
+  if (uploads.value.length > 0) event.preventDefault();
 });
 
+/** Where a file goes once the server has its bytes. */
+export interface Destination {
+  /** The account that attached it. */
+  readonly address: string;
+  readonly conversation: string;
+  readonly message: Message;
+  receive(info: FileInfo, file: File, session: Session): Promise<void>;
+}
+
+/** It outlives a sign-in, and can be tried again under the next. */
 export class Upload {
   readonly sentBytes = signal(0);
   readonly trouble = signal<string | undefined>(undefined);
   private readonly cancelling = new AbortController();
 
   constructor(
-    readonly api: HttpApi,
-    private readonly conversation: string,
     readonly file: File,
-    private readonly place: (file: FileInfo) => Promise<void>,
+    readonly destination: Destination,
   ) {
     uploads.value = [...uploads.value, this];
   }
@@ -37,23 +46,21 @@ export class Upload {
     return this.file.size > MOST_FILE_BYTES;
   }
 
-  async run(): Promise<void> {
-    const { api, conversation, file } = this;
+  async run(session: Session): Promise<void> {
+    const { destination, file } = this;
     this.trouble.value = undefined;
     try {
       if (this.isTooLarge) throw new Error(`A file is at most ${sizeLabel(MOST_FILE_BYTES)}.`);
       await checkReadable(file);
       const name = safeFileName(file.name);
-      const digest = await api.addFile(conversation, name, file, this.send);
+      const digest = await session.api.addFile(destination.conversation, name, file, this.send);
       const shape = await shapeOf(file);
       this.cancelling.signal.throwIfAborted();
-      await this.place({ digest, name, type: file.type, size: file.size, ...shape });
+      const info = { digest, name, type: file.type, size: file.size, ...shape };
+      await destination.receive(info, file, session);
       this.end();
     } catch (error) {
-      const byProxy = error instanceof HttpError && error.message.includes("status 413");
-      this.trouble.value = byProxy
-        ? "A proxy in front of your server does not take a file of this size."
-        : troubleOf(error);
+      this.trouble.value = explain(error);
     }
   }
 
@@ -82,6 +89,13 @@ export class Upload {
       headers.forEach((value, name) => request.setRequestHeader(name, value));
       request.send(this.file);
     });
+}
+
+function explain(error: unknown): string {
+  if (error instanceof HttpError && error.status === 401) return "The sign-in had ended.";
+  return error instanceof HttpError && error.message.includes("status 413")
+    ? "A proxy in front of your server does not take a file of this size."
+    : troubleOf(error);
 }
 
 /** Otherwise its failure would pass for the server's. */

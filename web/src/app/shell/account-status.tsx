@@ -6,22 +6,26 @@ import { hrefOf } from "./route";
 
 type Shown = Omit<TypingState, "place"> & {
   readonly place: TypingPlace | "refused";
-  /** Refused text stays until it is discarded, and must not hide where other typing is. */
+  /** Refused text, or a file that was not added, stays until it is discarded, and must not hide where other typing is. */
   readonly waiting?: TypingState;
 };
 
 /** The worst of all that the account has typed on this device, or that its server holds. Of equals, the open conversation's. */
 export function statusOf({ typing, held, refused }: Session, open?: string): Shown {
-  const states = [...typing.all.value, ...held.states.value];
-  const worst = worstOf([...states.filter(({ conversation }) => conversation === open), ...states]);
+  const openFirst = <It extends { conversation?: string }>(all: readonly It[]) => [
+    ...all.filter(({ conversation }) => conversation === open),
+    ...all,
+  ];
+  const states = openFirst([...typing.all.value, ...held.states.value]);
+  const worst = worstOf(states.filter(({ place }) => place !== "unadded"));
   // Only this asks for something to be done at once.
   if (worst.place === "tab") return worst;
-  const kept =
-    refused.all.value.find(({ conversation }) => conversation === open) ??
-    refused.onDevice.value[0];
+  const file = states.find(({ place }) => place === "unadded");
+  const kept = file ?? openFirst(refused.all.value)[0];
   if (!kept) return worst;
   const waiting = worst.place === "saved" ? undefined : worst;
-  return { ...worst, place: "refused", moving: false, conversation: kept.conversation, waiting };
+  const place = file ? "unadded" : "refused";
+  return { ...worst, place, moving: false, conversation: kept.conversation, waiting };
 }
 
 function describe({ place, moving, conversation, inAnotherTab }: Shown, own: string) {
@@ -39,6 +43,8 @@ function describe({ place, moving, conversation, inAnotherTab }: Shown, own: str
       "On this device",
       "Your edits are on this device’s disk, and will be sent as soon as possible.",
     ],
+    uploading: [CloudUpload, "Uploading…", "A file is on its way. Keep its tab open."],
+    unadded: [TriangleAlert, "Not all saved", "A file was not added. Its tab says why."],
     tab: [
       TriangleAlert,
       inAnotherTab ? "Only in another tab" : "Only in this tab",

@@ -6,6 +6,7 @@ import { Session, SessionContext } from "../account/session";
 import { homecoming } from "../account/sign-on";
 import { ConversationPage } from "../conversation/conversation-page";
 import { PlaybackPage } from "../conversation/playback-page";
+import { UploadList } from "../files/upload-list";
 import { closeDialog, DialogOutlet, openDialog } from "../ui/dialog";
 import { describe } from "../ui/explanations";
 import { Toasts } from "../ui/toasts";
@@ -60,6 +61,7 @@ function SignedIn({ credentials }: { credentials: Credentials }) {
           {conversation && !history && (
             <ConversationPage key={conversation} id={conversation} route={route.value} />
           )}
+          <UploadList session={session} />
         </main>
       </div>
       <DialogOutlet />

@@ -4,6 +4,7 @@ import { accounts, addAccount, currentAddress, switchTo } from "../account/accou
 import { knownNodes, rememberNodes } from "../account/nodes";
 import { explainSignOn, homecoming, visitProvider } from "../account/sign-on";
 import { unconfirmedSignOuts } from "../account/sign-outs";
+import { UploadList } from "../files/upload-list";
 import { Address, Avatar } from "../ui/controls";
 import { FormError, submitted } from "../ui/dialog";
 import { describe } from "../ui/explanations";
@@ -82,6 +83,7 @@ export function SignIn() {
           </p>
         )}
         <LeftTyping />
+        <UploadList />
         {provider && (
           <button ref={providerButton} type="button" class="button primary" onClick={signOn}>
             Sign in with {provider.label}

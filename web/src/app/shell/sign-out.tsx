@@ -5,12 +5,16 @@ import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";
 import { copyText } from "../ui/toasts";
 import { navigate } from "./route";
 
-/** Asks first if any tab has typing of this account that its server lacks, or that was refused. */
+/** Asks first if any tab has typing or a file of this account that its server lacks, or that was refused. */
 export function signOut(session: Session): void {
   const { typing, refused } = session;
-  if (worstOf(typing.all.value).unsent || refused.onDevice.value.length > 0)
+  if (worstOf(typing.all.value).unsent || hasFiles(session) || refused.onDevice.value.length > 0)
     openDialog(<SignOutDialog session={session} />);
   else finish(session);
+}
+
+function hasFiles({ typing }: Session): boolean {
+  return typing.all.value.some(({ place }) => place === "uploading" || place === "unadded");
 }
 
 function finish(session: Session): void {
@@ -56,7 +60,15 @@ function SignOutDialog({ session }: { session: Session }) {
         {hasRefused && (
           <p>Some of your text was refused. Once you sign in again, it is under Unsaved text.</p>
         )}
-        {!unsent && !hasRefused && <p>Your server has all your typing now.</p>}
+        {hasFiles(session) && (
+          <p>
+            A file has not been added yet. It is lost unless you keep its tab open, sign in there
+            again and try again.
+          </p>
+        )}
+        {!unsent && !hasRefused && !hasFiles(session) && (
+          <p>Your server has all your typing now.</p>
+        )}
       </DialogForm>
     </Dialog>
   );

@@ -17,6 +17,8 @@ import { NOT_RESTORED } from "./restorations";
 
 const MAX_GROUPS = 200;
 
+let lastTurn = 0;
+
 const isRepeat = (item: Item) => item.deletion === "repeated";
 
 /** Whether some of these effects wait for the host, and no part of them has taken effect there. */
@@ -49,6 +51,8 @@ export class UndoHistory {
   /** Those that had no style when they were inserted. */
   private readonly plainMarkers = new WeakSet<Item>();
   private readonly carets = new WeakMap<readonly Effect[], Item>();
+  /** The order in which the groups were begun. */
+  private readonly turns = new WeakMap<readonly Effect[], number>();
 
   /** Brought back while their delete was unsaved, so it may yet turn out to be a repeat. */
   private restoredEarly: Item[] = [];
@@ -56,6 +60,11 @@ export class UndoHistory {
   private readonly takenBack = new WeakSet<Item>();
 
   constructor(private readonly message: Message) {}
+
+  /** Notes that the writer asks now for an edit which `recordLate` will record. */
+  static takeTurn(): number {
+    return ++lastTurn;
+  }
 
   get canUndo(): boolean {
     return this.done.length > 0;
@@ -75,10 +84,20 @@ export class UndoHistory {
     const last = join ? this.done.pop() : undefined;
     const group = [...(last ?? []), ...own];
     this.done.push(group);
+    this.turns.set(group, (last && this.turns.get(last)) ?? UndoHistory.takeTurn());
     const start = last ? this.carets.get(last) : caret;
     if (start) this.carets.set(group, start);
     if (this.done.length > MAX_GROUPS) this.done.shift();
     this.undone.length = 0;
+  }
+
+  /** These effects are undone by themselves, and only after all that was begun since their turn. */
+  recordLate(effects: readonly Effect[], turn: number): void {
+    const group = [...effects];
+    const below = this.done.findLastIndex((it) => (this.turns.get(it) ?? 0) < turn);
+    this.noteEffects(group);
+    this.turns.set(group, turn);
+    this.done.splice(below + 1, 0, group);
   }
 
   /** Returns the item that the caret belongs after, if anything changed. */
@@ -223,6 +242,7 @@ export class UndoHistory {
     for (const effect of group.toReversed()) this.invert(edits, effect, restored);
     const effects = edits.effects.slice(start).filter((effect) => effect.items.length > 0);
     if (effects.length > 0) to.push(effects);
+    this.turns.set(effects, this.turns.get(group) ?? 0);
     this.noteEffects(effects);
     const caret = this.carets.get(group);
     return caret ? this.latest(caret) : effects.at(-1)?.items.at(-1);

@@ -1,0 +1,138 @@
+// A file arrives some time after it was attached, and the person has gone on meanwhile.
+import { expect, test } from "vitest";
+import { BOB, startConversation } from "../support/federation";
+import {
+  attachNamed,
+  bobAttaches,
+  holdUploads,
+  named,
+  pastePicture,
+  seesPicture,
+} from "../support/files";
+import { inputMethodOf } from "../support/neighbours";
+import { inspectWideAndNarrow, signedIn } from "../support/situations";
+
+test("a file that arrives beside selected words is not typed over with them", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await bob.type("the reprot");
+  await attachNamed(bob, "a");
+  await bob.hasStatus("Uploading…");
+  await bob.point(0, "reprot", "select");
+  await arrive("a");
+  await bob.type("report");
+  await becomes("the report[a]");
+});
+
+test("undo takes back what was typed since a file was attached before it takes the file", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await bob.type("one");
+  await attachNamed(bob, "a");
+  await bob.type(" oops");
+  await arrive("a");
+  await bob.press("Control+z");
+  await becomes("one[a]");
+  await bob.press("Control+z");
+  await becomes("one");
+
+  await attachNamed(bob, "b");
+  await bob.press("Control+Enter");
+  await bob.type("oops");
+  await arrive("b");
+  await bob.press("Control+z");
+  await becomes("one[b]", "");
+});
+
+test("files stand in the order in which they were attached, however they arrive", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  for (const name of "123") await attachNamed(bob, name);
+  await arrive("1");
+  await attachNamed(bob, "4");
+  await arrive("3", "4", "2");
+  await bob.type("!");
+  await bob.press("Control+Shift+Enter");
+  await attachNamed(bob, "a", "b", "c");
+  await bob.composer.click();
+  await arrive("a", "b", "c");
+  await becomes("[1][2][3][4]!", "[a][b][c]");
+});
+
+test("a file stays in a first line that is styled while it uploads", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await attachNamed(bob, "a");
+  await bob.type("# Plan");
+  await arrive("a");
+  await becomes("\n[a]Plan");
+});
+
+test("a composition goes on after a picture, and through a file's arrival", async () => {
+  const { bob, arrive, becomes, release } = await bobAttaches();
+  const { compose, commit } = await inputMethodOf(bob);
+  await pastePicture(bob);
+  await arrive("image.png");
+  await seesPicture(bob);
+  for (const step of "ㅎ하한") await compose(step);
+  await commit("한");
+  await becomes("[image.png]한");
+  await attachNamed(bob, "a");
+  await compose("ほうこく");
+  release("a");
+  await becomes("[image.png]한[a]ほうこく");
+  await compose("ほうこくしょ");
+  await commit("報告書");
+  await becomes("[image.png]한[a]報告書");
+});
+
+test("a late file does not bring its deleted message back", async () => {
+  const { alice, bob, becomes, release } = await bobAttaches();
+  await bob.type("mine");
+  await attachNamed(bob, "a");
+  await bob.choose(0, "Delete");
+  await bob.button("Delete").click();
+  release("a");
+  await bob.hasStatus("Saved");
+
+  await bob.composer.click();
+  await bob.type("hers");
+  await attachNamed(bob, "b");
+  await becomes("", "hers");
+  alice.edit((edits) => edits.deleteMessage(edits.document.messages[1] ?? expect.unreachable()));
+  await bob.reads("Deleted");
+  release("b");
+  await bob.reads("Its message has been deleted");
+  await bob.button("Try again").click();
+  await becomes("", "", "[b]");
+});
+
+test("every tab tells of a file that was not added, and its own asks before it closes", async () => {
+  const { alice, bob } = await bobAttaches();
+  await bob.page.route(/\/files\?/, (route) => route.abort());
+  await attachNamed(bob, "a");
+  await bob.hasStatus("Not all saved");
+  const first = bob.page;
+  const leaves = () => dispatchEvent(new Event("beforeunload", { cancelable: true }));
+  expect(await first.evaluate(leaves)).toBe(false);
+  bob.page = await bob.newTab(alice.id);
+  await bob.hasStatus("Not all saved");
+  await first.getByLabel("Cancel a").click();
+  await bob.hasStatus("Saved");
+});
+
+test("signing out asks about a file, which can be tried again after the next sign-in", async () => {
+  const alice = await startConversation([BOB]);
+  const bob = await signedIn(BOB, alice.id);
+  const release = await holdUploads(bob);
+  await bob.composer.click();
+  await attachNamed(bob, "a");
+  await bob.choose("Account and settings", "Sign out");
+  await bob.reads("A file has not been added yet");
+  await bob.button("Sign out").click();
+  await bob.reads("You are signed out");
+  release("a");
+  await bob.reads("The sign-in had ended");
+  await bob.inspect("file-signed-out");
+  await bob.signIn();
+  await bob.hasStatus("Not all saved");
+  await inspectWideAndNarrow(bob, "file-not-added");
+  await bob.button("Try again").click();
+  await expect.poll(() => named(alice)).toEqual(["[a]"]);
+});
