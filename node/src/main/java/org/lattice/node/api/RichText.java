@@ -23,6 +23,7 @@ import org.commonmark.node.Node;
 import org.commonmark.node.OrderedList;
 import org.commonmark.node.Paragraph;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Attachment;
 import org.lattice.document.Attributes;
 import org.lattice.document.Span;
 
@@ -56,6 +57,9 @@ final class RichText {
   private @Nullable FencedCodeBlock code;
   private final StringBuilder codeText = new StringBuilder();
 
+  /** Code cannot hold links, so those to its files follow it. */
+  private Line codeFiles = new Line(Attributes.NONE);
+
   /** The lists that the last line was in, outermost first. */
   private final List<OpenList> lists = new ArrayList<>();
 
@@ -77,7 +81,11 @@ final class RichText {
       if (!text.isEmpty()) {
         int own = attributes.isEmpty() ? PLAIN_BYTES : FORMATTED_BYTES;
         bytes = checked(bytes + own + (long) LINK_BYTES * InlineText.link(attributes).length());
-        spans.add(new Span(text, attributes));
+        Span span = new Span(text, attributes);
+        if (!spans.isEmpty() && isFile(span) && isFile(spans.getLast())) {
+          spans.add(new Span(" ", Attributes.NONE));
+        }
+        spans.add(span);
       }
     }
 
@@ -152,6 +160,10 @@ final class RichText {
     return "1".equals(span.attributes().get("first"));
   }
 
+  private static boolean isFile(Span span) {
+    return Attachment.of(span.attributes()) != null;
+  }
+
   private static long checked(long bytes) {
     if (bytes > MOST_BLOCK_BYTES) {
       throw Rendering.tooLarge("one list, quotation or line has too many lines, formats or links");
@@ -173,6 +185,9 @@ final class RichText {
     previous = line;
     if (code != null) {
       codeText.append(line.text()).append('\n');
+      line.spans.stream()
+          .filter(RichText::isFile)
+          .forEach(file -> codeFiles.add(file.text(), file.attributes()));
       return;
     }
     blockBytes = checked(blockBytes + line.bytes);
@@ -186,6 +201,11 @@ final class RichText {
       code.setLiteral(codeText.toString());
       code = null;
       codeText.setLength(0);
+    }
+    if (previous != null && !codeFiles.spans.isEmpty()) {
+      place(paragraph(codeFiles), previous.indent());
+      blockBytes = checked(blockBytes + codeFiles.bytes);
+      codeFiles = new Line(Attributes.NONE);
     }
   }
 

@@ -219,19 +219,23 @@ final class Transcript {
   private void findQuotes(long message, List<MessageInfo> own) {
     Map<String, Long> unseen = new HashMap<>();
     own.forEach(reply -> unseen.put(Long.toString(reply.id()), reply.id()));
-    String text = document.text(message);
-    int start = 0;
+    StringBuilder text = new StringBuilder();
     for (Span span : document.eachSpan(message)) {
       int anchor = span.text().indexOf(ANCHOR);
       Long reply = anchor < 0 ? null : unseen.remove(span.attributes().get("reply"));
+      int start = text.length();
+      text.append(span.text());
       if (reply != null) {
         quotes.put(reply, wordsBefore(text, start + anchor));
       }
-      start += span.text().length();
+      Attachment file = anchor < 0 ? null : Attachment.of(span.attributes());
+      if (file != null) {
+        text.append('[').append(file.name()).append(']');
+      }
     }
   }
 
-  private static String wordsBefore(String whole, int end) {
+  private static String wordsBefore(StringBuilder whole, int end) {
     int from = end;
     for (int items = 0; items < QUOTE_ITEMS && from > 0; items++) {
       from = whole.offsetByCodePoints(from, -1);

@@ -57,6 +57,23 @@ class TranscriptTest {
   }
 
   @Test
+  void filesStandApartAreLinkedFromCodeAndAreQuoted() {
+    document.addMessage(1, 0);
+    type("\uFFFC", "file", "a".repeat(64), "file-name", "a.pdf");
+    type("\uFFFC", "file", "b".repeat(64), "file-name", "b.pdf");
+    type("\uFFFC", "reply", "2");
+    line("exit 1", "line", "code");
+    type("\uFFFC", "file", "c".repeat(64), "file-name", "c.png", "file-type", "image/png");
+    document.addMessage(2, 1);
+    Transcript transcript = transcript();
+    transcript.linkFiles();
+
+    assertThat(utf8(transcript::html))
+        .contains("a.pdf</a> <a ", "in reply to “[a.pdf][b.pdf]”")
+        .containsPattern("</pre>\\s*<p[^>]*><a [^>]*c\\.png\"><img");
+  }
+
+  @Test
   void onlyTheValueOneTurnsAStyleOn() {
     document.addMessage(1, 0);
     line("roll ", "line", "check", "checked", "0");
