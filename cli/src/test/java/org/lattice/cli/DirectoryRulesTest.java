@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,12 +27,14 @@ import org.lattice.load.support.Folders;
 import org.lattice.network.directory.DirectoryFollower;
 import org.lattice.network.directory.DirectorySource;
 import org.lattice.network.monitor.Problem;
+import org.lattice.trust.Seals;
 import org.lattice.trust.Signer;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.folder.DirectoryBuilder;
 import org.lattice.trust.folder.FileKeyring;
 import org.lattice.trust.folder.JoinedDirectory;
 import org.lattice.trust.folder.KeysFolder;
+import org.lattice.trust.folder.TlsKeys;
 import org.lattice.trust.folder.TrustedRoot;
 import org.lattice.trust.pki.Certificates;
 import org.lattice.trust.proto.DirectoryProto.Directory;
@@ -154,6 +157,37 @@ class DirectoryRulesTest {
     at("a", "trust", "remove", "b.test", "--fingerprint", fingerprint("b3")).succeeds();
     assertThat(List.of(verifies("b3"), verifies("b2"), verifies("b")))
         .containsExactly(false, true, true);
+  }
+
+  @Test
+  void aRetiredRootStaysSoWhenItsNameGetsANewOne() throws IOException {
+    at("a", "keys", "issue", "node0").succeeds();
+    at("b", "keys", "issue", "node0").succeeds();
+    var theirs = TlsKeys.open(dir.resolve("b"), "node0").keyManager();
+    var chain =
+        theirs.getCertificateChain(
+            theirs.chooseClientAlias(new String[] {"EC", "EdDSA", "RSA"}, null, null));
+    assertThat(TlsKeys.open(own.path(), "node0").stillTrusts(chain)).isTrue();
+    for (String relay : List.of("relay", "relay2")) {
+      at(relay, "keys", "init", "relay.test", "--relay").succeeds();
+      keeper.file(dir.resolve(relay + "/root.pem"), "relays/relay.test.pem");
+      publish();
+    }
+    enrol("b2", "b.test");
+    publish();
+
+    at("a", "directory", "accept", "b.test", "--fingerprint", fingerprint("b2")).succeeds();
+    at("a", "directory", "accept", "relay.test", "--fingerprint", fingerprint("relay2")).succeeds();
+
+    assertThat(List.of(hears("b2"), verifies("b"), hears("b"))).containsExactly(true, true, false);
+    assertThat(TlsKeys.open(own.path(), "node0").stillTrusts(chain)).isFalse();
+    assertThat(at("a", "trust", "list").succeeds())
+        .containsPattern(fingerprint("b") + " +directory, retired")
+        .contains(fingerprint("relay2"))
+        .doesNotContain(fingerprint("relay"));
+
+    at("a", "trust", "add", "b.test", dir.resolve("b2/root.pem")).succeeds();
+    assertThat(List.of(hears("b2"), verifies("b"), hears("b"))).containsExactly(true, true, false);
   }
 
   @Test
@@ -389,7 +423,10 @@ class DirectoryRulesTest {
   }
 
   private boolean hears(String folder) throws IOException {
-    return verifies(folder) && !keyring().blocked(new KeysFolder(dir.resolve(folder)).domain());
+    FileKeyring theirs = FileKeyring.open(dir.resolve(folder));
+    byte[] hello = new Seals(theirs, new Random(1), System::currentTimeMillis).hello(true);
+    var seals = new Seals(keyring(), new Random(2), System::currentTimeMillis);
+    return verifies(folder) && seals.open(theirs.domain(), hello) instanceof Seals.Opened.Met;
   }
 
   private FileKeyring keyring() throws IOException {

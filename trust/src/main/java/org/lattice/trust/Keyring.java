@@ -18,6 +18,13 @@ public interface Keyring extends Trust {
    */
   boolean blocked(String domain);
 
+  /**
+   * Whether a directory has retired the signer's root, so that it counts only for history. Cheap.
+   */
+  default boolean isRetired(Signer signer) {
+    return false;
+  }
+
   /** Of what must be the same on every node, since any of them may come to lead. */
   String digest();
 

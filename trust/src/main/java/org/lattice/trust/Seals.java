@@ -70,7 +70,7 @@ public final class Seals {
     long now = wallMillis.getAsLong();
     peers
         .computeIfAbsent(signer.domain(), _ -> new Peer())
-        .add(signer, keyring.oldestFirst(), known -> keyring.vouches(known, now));
+        .add(signer, keyring.oldestFirst(), known -> isLive(known, now));
   }
 
   /**
@@ -131,7 +131,7 @@ public final class Seals {
       return new Opened.Rejected(from + " presented " + signer);
     }
     long now = wallMillis.getAsLong();
-    if (!keyring.vouches(signer, now)) {
+    if (!isLive(signer, now)) {
       return lapsed(signer, now);
     }
     return new Opened.Met(learnNewest(signer), frame[0] == Frames.HELLO_WANTING_REPLY);
@@ -180,7 +180,7 @@ public final class Seals {
 
   private Opened decrypt(Peer peer, Session inbound, byte[] frame) {
     long now = wallMillis.getAsLong();
-    if (!keyring.vouches(inbound.theirs, now)) {
+    if (!isLive(inbound.theirs, now)) {
       return lapsed(inbound.theirs, now);
     }
     // Whoever stole a key of ours could forge any peer's frames to it.
@@ -199,7 +199,11 @@ public final class Seals {
 
   private @Nullable Signer newestValid(Peer peer) {
     long now = wallMillis.getAsLong();
-    return peer.newest(signer -> keyring.vouches(signer, now));
+    return peer.newest(signer -> isLive(signer, now));
+  }
+
+  private boolean isLive(Signer theirs, long now) {
+    return keyring.vouches(theirs, now) && !keyring.isRetired(theirs);
   }
 
   private Opened lapsed(Signer signer, long now) {
@@ -207,6 +211,9 @@ public final class Seals {
       keyring.admit(signer.info());
     } catch (UntrustedException e) {
       return new Opened.Rejected(String.valueOf(e.getMessage()));
+    }
+    if (keyring.isRetired(signer)) {
+      return new Opened.Rejected(signer + " is under a root that the directory has retired");
     }
     return new Opened.Rejected(signer + " " + Certificates.lapse(signer.certificate(), now));
   }

@@ -249,7 +249,8 @@ public final class TrustCommand {
       } else if (!directory.trusted().contains(root)) {
         return "you";
       }
-      boolean retired = root.kind() == Kind.DOMAIN && directory.retired().contains(root.name());
+      boolean retired =
+          root.kind() == Kind.DOMAIN && directory.retires(root.name(), root.certificate());
       return retired ? "directory, retired" : "directory";
     }
   }

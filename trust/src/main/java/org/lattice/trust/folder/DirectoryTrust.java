@@ -7,6 +7,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import org.lattice.trust.proto.DirectoryProto.MemberRoot;
  * @param waiting new roots of known names, which need the operator's consent
  * @param passedOver as those, but retired, so that only their history may need it
  * @param retired the domains whose history verifies, and with which there is no traffic
+ * @param replaced the roots of which the same holds, although their domain is heard under another
  * @param lists the revocation lists of others
  * @param own what it says of the folder's own root, which changes nothing here
  */
@@ -36,6 +38,7 @@ public record DirectoryTrust(
     List<TrustedRoot> waiting,
     List<TrustedRoot> passedOver,
     Set<String> retired,
+    List<TrustedRoot> replaced,
     List<ByteString> lists,
     Own own) {
 
@@ -52,7 +55,8 @@ public record DirectoryTrust(
     var files = new JoinedDirectory(folder);
     Joined joined = files.joined().orElse(null);
     if (joined == null) {
-      return new DirectoryTrust(List.of(), List.of(), List.of(), Set.of(), List.of(), Own.UNLISTED);
+      return new DirectoryTrust(
+          List.of(), List.of(), List.of(), Set.of(), List.of(), List.of(), Own.UNLISTED);
     }
     Directory known = files.known(joined);
     String ownName = folder.domain();
@@ -62,6 +66,7 @@ public record DirectoryTrust(
             new ArrayList<>(),
             new ArrayList<>(),
             new TreeSet<>(),
+            new ArrayList<>(),
             new ArrayList<>(),
             own(known, ownName, Directories.der(folder.root())));
     List<TrustedRoot> operators = folder.listed();
@@ -81,6 +86,13 @@ public record DirectoryTrust(
     return trust;
   }
 
+  /** Whether there is no traffic under this root of a domain. */
+  public boolean retires(String domain, X509Certificate root) {
+    return retired.contains(domain)
+        || replaced.stream()
+            .anyMatch(one -> one.name().equals(domain) && one.certificate().equals(root));
+  }
+
   public List<TrustedRoot> unaccepted() {
     return Stream.concat(waiting.stream(), passedOver.stream()).toList();
   }
@@ -91,6 +103,7 @@ public record DirectoryTrust(
         Streams.concat(
             trusted.stream().map(TrustedRoot::toPem),
             retired.stream(),
+            replaced.stream().map(root -> "replaced " + root.toPem()),
             lists.stream().map(list -> Hashing.sha256().hashBytes(list.toByteArray()).toString()));
     return parts.sorted().collect(joining("\n")).getBytes(UTF_8);
   }
@@ -118,7 +131,8 @@ public record DirectoryTrust(
     listed.keySet().removeIf(root -> word.stream().anyMatch(root::hasKeyOf));
 
     List<TrustedRoot> counting = new ArrayList<>(added);
-    boolean active = false;
+    List<TrustedRoot> live = new ArrayList<>(added);
+    boolean following = !joined.getUrl().isEmpty();
     for (int before = -1; before != counting.size(); ) {
       before = counting.size();
       for (var each : List.copyOf(listed.entrySet())) {
@@ -128,16 +142,24 @@ public record DirectoryTrust(
             || counting.stream().anyMatch(old -> Directories.endorses(old.certificate(), member))) {
           counting.add(each.getKey());
           listed.remove(each.getKey());
-          active |= !member.getRetired();
+          if (following && !member.getRetired()) {
+            live.add(each.getKey());
+          }
         }
       }
     }
 
-    boolean following = !joined.getUrl().isEmpty();
-    boolean heard = !added.isEmpty() || (following && active);
-    // No history needs a relay's root.
-    if (heard || !first.isRelay()) {
-      trusted.addAll(counting.subList(added.size(), counting.size()));
+    boolean heard = !live.isEmpty();
+    for (TrustedRoot root : counting.subList(added.size(), counting.size())) {
+      // A root that was renewed has several certificates, and one key.
+      boolean isLive = live.stream().anyMatch(root::hasKeyOf);
+      // No history needs a relay's root.
+      if (isLive || !first.isRelay()) {
+        trusted.add(root);
+      }
+      if (!isLive && !first.isRelay() && heard) {
+        replaced.add(root);
+      }
     }
     if (!heard && !first.isRelay() && !counting.isEmpty()) {
       retired.add(first.name());

@@ -23,7 +23,12 @@ import org.lattice.trust.pki.Roots;
 public final class FileKeyring implements Keyring {
   private static final int DIGEST_LENGTH = 8;
 
-  private record State(SigningKeys keys, RootTrust trust, Set<String> blocked, String digest) {}
+  private record State(
+      SigningKeys keys,
+      RootTrust trust,
+      Set<String> blocked,
+      DirectoryTrust directory,
+      String digest) {}
 
   private final String domain;
   private final InstantSource clock;
@@ -65,6 +70,7 @@ public final class FileKeyring implements Keyring {
             SigningKeys.read(folder, trust),
             trust,
             Set.copyOf(Sets.union(folder.blocked(), directory.retired())),
+            directory,
             readDigest(folder, directory));
     if (previous != null) {
       trust.warmFrom(previous.trust());
@@ -115,6 +121,19 @@ public final class FileKeyring implements Keyring {
   @Override
   public boolean blocked(String other) {
     return state.get().blocked().contains(other);
+  }
+
+  @Override
+  public boolean isRetired(Signer signer) {
+    State now = state.get();
+    if (now.directory().replaced().isEmpty()) {
+      return now.directory().retired().contains(signer.domain());
+    }
+    try {
+      return now.directory().retires(signer.domain(), now.trust().rootOf(signer));
+    } catch (UntrustedException _) {
+      return false;
+    }
   }
 
   @Override

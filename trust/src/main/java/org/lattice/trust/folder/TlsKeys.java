@@ -14,6 +14,7 @@ import org.lattice.trust.pki.Credential;
 import org.lattice.trust.pki.Roots;
 import org.lattice.trust.pki.Subject;
 import org.lattice.trust.pki.Subject.Role;
+import org.lattice.trust.pki.Validity;
 import org.lattice.trust.tls.CurrentKeyManager;
 import org.lattice.trust.tls.PeerTrustManager;
 
@@ -25,7 +26,7 @@ public final class TlsKeys {
       Roots domains,
       Roots relays,
       Set<String> blocked,
-      Set<String> retired) {
+      DirectoryTrust directory) {
     Roots rootsFor(Subject peer) {
       return peer.role() == Role.RELAY ? relays : domains;
     }
@@ -80,7 +81,7 @@ public final class TlsKeys {
               folder.roots(),
               relays,
               folder.blocked(),
-              DirectoryTrust.of(folder).retired());
+              DirectoryTrust.of(folder));
       state.rootsFor(subject).check(subject.domain(), credential.chain());
       return state;
     } catch (CertificateException e) {
@@ -157,11 +158,12 @@ public final class TlsKeys {
     if (current.blocked().contains(peer.domain())) {
       throw new CertificateException(peer.domain() + " is blocked");
     }
-    if (peer.role() != Role.RELAY && current.retired().contains(peer.domain())) {
+    Validity validity = current.rootsFor(peer).check(peer.domain(), chain);
+    if (peer.role() != Role.RELAY && current.directory().retires(peer.domain(), validity.root())) {
       throw new CertificateException(peer.domain() + " is retired");
     }
     long now = clock.millis();
-    if (!current.rootsFor(peer).check(peer.domain(), chain).lastsUntil(now)) {
+    if (!validity.lastsUntil(now)) {
       throw new CertificateException(
           describe(peer) + " " + Certificates.lapse(chain.getFirst(), now));
     }
