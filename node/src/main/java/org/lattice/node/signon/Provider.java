@@ -9,6 +9,7 @@ import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.AuthorizationResponse;
@@ -34,7 +35,7 @@ import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.Prompt;
 import com.nimbusds.openid.connect.sdk.UserInfoRequest;
-import com.nimbusds.openid.connect.sdk.UserInfoResponse;
+import com.nimbusds.openid.connect.sdk.UserInfoSuccessResponse;
 import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.claims.UserInfo;
@@ -44,6 +45,8 @@ import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.node.http.HttpException;
@@ -84,7 +87,7 @@ final class Provider {
   }
 
   /** What the provider says of the person who came back with this query. */
-  ClaimsSet claims(Flow flow, URI back, String query) throws IOException {
+  Claims claims(Flow flow, URI back, String query) throws IOException {
     Discovery known = discover();
     try {
       AuthorizationCode code = codeIn(query, flow, known.metadata());
@@ -96,10 +99,9 @@ final class Provider {
         throw new BadJOSEException("Its audience includes another client");
       }
       URI more = known.metadata().getUserInfoEndpointURI();
-      boolean whole =
-          Stream.of("name", config.subjectClaim(), config.newcomers().claim())
-              .allMatch(name -> claims.getClaim(name) != null);
-      return whole || more == null ? claims : withUserInfo(claims, more, tokens);
+      return more == null || isWhole(claims)
+          ? new Claims(claims, new ClaimsSet(), null)
+          : withUserInfo(claims, more, tokens);
     } catch (KeySourceException e) {
       throw new IOException(e.getMessage(), e);
     } catch (ParseException | BadJOSEException | JOSEException e) {
@@ -150,19 +152,45 @@ final class Provider {
   }
 
   /** A provider need put no more than the subject into the ID token. */
-  private static ClaimsSet withUserInfo(IDTokenClaimsSet claims, URI endpoint, OIDCTokens tokens)
-      throws IOException, ParseException {
-    var request = new UserInfoRequest(endpoint, tokens.getAccessToken());
-    UserInfoResponse response = UserInfoResponse.parse(send(request.toHTTPRequest()));
-    if (!response.indicatesSuccess()) {
-      throw refusedBy(response.toErrorResponse().getErrorObject());
+  private boolean isWhole(ClaimsSet token) {
+    List<String> wanted = new ArrayList<>(List.of("name", config.subjectClaim()));
+    if (config.newcomers().admitted()) {
+      wanted.add(config.newcomers().claim());
+      if (config.newcomers().claim().equals(Claims.EMAIL)) {
+        wanted.add(Claims.VERIFIED);
+      }
     }
-    UserInfo info = response.toSuccessResponse().getUserInfo();
-    if (info == null || !info.getSubject().equals(claims.getSubject())) {
-      throw new ParseException("Its user info is not plain JSON about the same subject");
+    return wanted.stream().allMatch(name -> token.getClaim(name) != null);
+  }
+
+  /** Whether the sign-in can do without it depends on whether it makes an account. */
+  private static Claims withUserInfo(IDTokenClaimsSet claims, URI endpoint, OIDCTokens tokens)
+      throws ParseException {
+    UserInfo info;
+    try {
+      info = userInfo(new UserInfoRequest(endpoint, tokens.getAccessToken()));
+    } catch (IOException | ParseException | java.text.ParseException e) {
+      return new Claims(claims, new ClaimsSet(), e);
     }
-    info.putAll(claims);
-    return info;
+    if (!info.getSubject().equals(claims.getSubject())) {
+      throw new ParseException("Its user info is not about the same subject");
+    }
+    return new Claims(claims, info, null);
+  }
+
+  private static UserInfo userInfo(UserInfoRequest request)
+      throws IOException, ParseException, java.text.ParseException {
+    HTTPResponse answer = send(request.toHTTPRequest());
+    var response = UserInfoSuccessResponse.parse(answer);
+    if (response.getUserInfo() != null) {
+      return response.getUserInfo();
+    }
+    // It comes straight from the provider, as plain JSON would, so its signature adds nothing.
+    JWTClaimsSet signed = response.getUserInfoJWT().getJWTClaimsSet();
+    if (signed == null) {
+      throw new ParseException("It is encrypted");
+    }
+    return UserInfo.parse(signed.toString());
   }
 
   private static HTTPResponse send(HTTPRequest request) throws IOException {

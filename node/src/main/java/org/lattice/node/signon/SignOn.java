@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -182,15 +180,15 @@ public final class SignOn {
                     "Single sign-on is not set up for this address. Open " + urls.getFirst()));
   }
 
-  private SignOns.Person person(ClaimsSet claims) {
+  private SignOns.Person person(Claims claims) {
     String subject = claim(claims, config.subjectClaim());
     return new SignOns.Person(
         Links.identity(config.registration().issuer(), subject),
         () -> newAccount(claims, subject),
-        PersonNames.shown(Strings.nullToEmpty(claims.getStringClaim("name"))));
+        PersonNames.shown(claims.text("name")));
   }
 
-  private String newAccount(ClaimsSet claims, String subject) {
+  private String newAccount(Claims claims, String subject) {
     SignOnConfig.Newcomers newcomers = config.newcomers();
     if (!newcomers.admitted()) {
       throw refusal(
@@ -198,10 +196,11 @@ public final class SignOn {
               .formatted(subject));
     }
     String address = claim(claims, newcomers.claim());
-    boolean isEmail = newcomers.claim().equals("email");
-    // Some providers send it as a string, and some not at all.
-    String verified = requireNonNullElse(claims.getClaim("email_verified"), true).toString();
-    if (isEmail && !verified.matches("(?i)true|1")) {
+    boolean isEmail = newcomers.claim().equals(Claims.EMAIL);
+    if (isEmail && claims.token().getClaim(Claims.VERIFIED) == null) {
+      requireAnswer(claims);
+    }
+    if (isEmail && claims.isEmailUnverified()) {
       throw refusal("The provider has not verified your address, " + address + ".");
     }
     int at = address.lastIndexOf('@');
@@ -215,12 +214,25 @@ public final class SignOn {
     return PersonNames.account(address);
   }
 
-  private static String claim(ClaimsSet claims, String name) {
-    String value = claims.getStringClaim(name);
-    if (Strings.isNullOrEmpty(value)) {
-      throw refusal("The provider sent no claim named " + name + ". Tell your administrator.");
+  private String claim(Claims claims, String name) {
+    String value = claims.text(name);
+    if (value.isEmpty()) {
+      requireAnswer(claims);
+      String cause =
+          claims.failure() == null
+              ? ""
+              : " Its user info failed: " + claims.failure().getMessage() + ".";
+      throw refusal(
+          "The provider sent no claim named %s.%s Tell your administrator.".formatted(name, cause));
     }
     return value;
+  }
+
+  /** What the user info would have said is unknown if it could not be reached. */
+  private void requireAnswer(Claims claims) {
+    if (claims.failure() instanceof IOException cause) {
+      throw unreachable(cause);
+    }
   }
 
   /** Waits for the provider on a thread of its own. The future completes on the loop. */

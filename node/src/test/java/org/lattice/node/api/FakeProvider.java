@@ -25,6 +25,10 @@ import java.util.function.UnaryOperator;
  */
 final class FakeProvider implements AutoCloseable {
   volatile boolean down;
+
+  /** JSON, a signed token, or a status to fail with. */
+  volatile String userInfo = "401";
+
   private final HttpServer server;
   private volatile RSAKey key = newKey();
 
@@ -35,7 +39,8 @@ final class FakeProvider implements AutoCloseable {
         _ ->
             """
             {"issuer":"@","authorization_endpoint":"@/enter","token_endpoint":"@/token",
-             "jwks_uri":"@/keys","subject_types_supported":["public"]}"""
+             "userinfo_endpoint":"@/info",
+            "jwks_uri":"@/keys","subject_types_supported":["public"]}"""
                 .replace("@", issuer()));
     serve("/keys", _ -> new JWKSet(key).toString());
     serve(
@@ -43,6 +48,20 @@ final class FakeProvider implements AutoCloseable {
         body ->
             "{\"token_type\":\"Bearer\",\"access_token\":\"x\",\"id_token\":\"%s\"}"
                 .formatted(requireNonNull(URLUtils.parseParameters(body).get("code")).getFirst()));
+    server.createContext(
+        "/info",
+        exchange -> {
+          try (exchange) {
+            String info = userInfo;
+            byte[] body = info.getBytes(UTF_8);
+            exchange
+                .getResponseHeaders()
+                .set("Content-Type", info.startsWith("{") ? "application/json" : "application/jwt");
+            exchange.sendResponseHeaders(
+                info.matches("\\d+") ? Integer.parseInt(info) : 200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
     server.start();
   }
 

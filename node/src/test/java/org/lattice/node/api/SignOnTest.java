@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -75,6 +77,44 @@ class SignOnTest {
 
     refused(visit.finish(visit.claims("s2", "nobody@a.test").claim(claim, value)), cause);
     assertThat(campus.domain.admin().account("nobody")).isEmpty();
+  }
+
+  @AfterEach
+  void refuseUserInfo() {
+    campus.provider.userInfo = "401";
+  }
+
+  @Test
+  void theUserInfoHasItsSayOnANewcomersAddress() throws Exception {
+    var info = new JWTClaimsSet.Builder().subject("s20").claim("email_verified", false);
+    campus.provider.userInfo = info.build().toString();
+    refused(campus.signOn("s20", "una@a.test"), "not verified");
+    campus.provider.userInfo = campus.provider.sign(info);
+    refused(campus.signOn("s20", "una@a.test"), "not verified");
+
+    // With a name, the ID token lacks only the verdict.
+    campus.provider.userInfo = info.build().toString();
+    refused(named("s20", "una@a.test"), "not verified");
+    campus.provider.userInfo = "503";
+    assertThat(named("s20", "una@a.test").status()).isEqualTo(503);
+    info.claim("email_verified", true);
+    campus.provider.userInfo = info.claim("email", "other@a.test").build().toString();
+    refused(named("s20", "una@a.test"), "not verified");
+    assertThat(campus.domain.admin().account("una")).isEmpty();
+
+    campus.provider.userInfo = info.claim("email", "una@a.test").build().toString();
+    named("s20", "una@a.test").ok();
+  }
+
+  @Test
+  void aLinkedPersonNeedsNoUserInfoButMayNotHaveAnothers() throws Exception {
+    named("s21", "vic@a.test").ok();
+    for (String failure : List.of("401", "503", "nonsense")) {
+      campus.provider.userInfo = failure;
+      campus.signOn("s21", "").ok();
+    }
+    campus.provider.userInfo = "{\"sub\":\"another\"}";
+    refused(campus.signOn("s21", "vic@a.test"), "same subject");
   }
 
   @Test
@@ -236,6 +276,11 @@ class SignOnTest {
       assertThat(own.signOn("moved", "zed@a.test").at("/address")).isEqualTo("amy@a.test");
       own.signOn("stays", "max@a.test").ok();
     }
+  }
+
+  private static Answer named(String subject, String email) throws Exception {
+    var visit = campus.new Visit();
+    return visit.finish(visit.claims(subject, email).claim("name", "A Name"));
   }
 
   private static Answer briefly(String subject, String email) throws Exception {
