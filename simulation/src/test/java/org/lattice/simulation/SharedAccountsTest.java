@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Standing;
+import org.lattice.domain.Domain;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.admin.AccountLists;
+import org.lattice.domain.admin.AccountLog;
+import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Invitations;
@@ -20,6 +24,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.push.Subscriptions;
 import org.lattice.domain.shard.ShardMap;
 
 /** Every shard judges by its own copy of the root's accounts. */
@@ -58,6 +63,56 @@ class SharedAccountsTest extends ShardStory {
         copy(sharded.leader(), RIGHT).inspector().read(id, read -> Map.copyOf(read.absent()));
     federation.await("it is read", absent::isDone);
     assertThat(absent.join()).containsEntry(ALICE, Standing.DISABLED);
+  }
+
+  @Test
+  void soIsEveryOtherChangeAndItsRepeat() {
+    String token = "ann.a-secret-for-the-simulation";
+    sharded.call(
+        root ->
+            root.accounts().lists().put(List.of(new AccountLists.NewAccount("ann", null, token))));
+    var _ = deafen(RIGHT, CALL_CHANNEL);
+    var reset = List.of(new AccountLists.NewAccount("alice", "another hash", null));
+    List<Function<Domain, CompletableFuture<?>>> calls =
+        List.of(
+            root -> root.accounts().lists().put(reset),
+            root -> root.accounts().removePassword("alice"),
+            root -> root.accounts().enable("alice"),
+            root ->
+                root.call(
+                    services ->
+                        AccountLog.change(
+                            services,
+                            change -> {
+                              Subscriptions.set(change, Tokens.key(token), null);
+                              return true;
+                            })));
+    for (var call : calls) {
+      for (int tries = 0; tries < 2; tries++) {
+        CompletableFuture<?> answer = call.apply(sharded.leader().domain());
+        federation.await("it is answered", answer::isDone);
+        assertThat(answer)
+            .as("call %s, try %s", calls.indexOf(call), tries)
+            .isCompletedExceptionally();
+        assertThat(answer.exceptionNow()).isInstanceOf(UnavailableException.class);
+      }
+    }
+  }
+
+  @Test
+  void aRepeatedSignOutWaitsForEveryShardAndAnUnknownTokenForNone() {
+    Accounts.Account alice = sharded.call(root -> root.accounts().find("alice")).orElseThrow();
+    String token = sharded.call(root -> root.accounts().tokens().issue(alice, "a phone"));
+    var _ = deafen(RIGHT, CALL_CHANNEL);
+    AccountTokens tokens = sharded.leader().domain().accounts().tokens();
+    federation.await("it fails", tokens.revoke("alice", AccountTokens.idOf(token))::isDone);
+
+    CompletableFuture<Void> repeat = tokens.awaitEnded(token);
+    CompletableFuture<Void> unknown = tokens.awaitEnded("alice.unknown");
+    federation.await("it is answered", repeat::isDone);
+
+    assertThat(repeat).isCompletedExceptionally();
+    assertThat(unknown).isCompleted();
   }
 
   @Test

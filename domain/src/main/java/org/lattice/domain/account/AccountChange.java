@@ -34,7 +34,7 @@ public final class AccountChange {
   private final Set<String> restated = new LinkedHashSet<>();
   private boolean endsTokens;
   private boolean creates;
-  private boolean exempts;
+  private boolean shardsMayLag;
   private boolean alone;
 
   public AccountChange(Store store, long nowMillis) {
@@ -65,7 +65,7 @@ public final class AccountChange {
     row.setChangedMs(changed ? Math.max(nowMillis, old.getChangedMs() + 1) : old.getChangedMs());
     write(Stored.put(Keys.ACCOUNT.of(name), row.build().toByteString()));
     endsTokens |= newGeneration;
-    exempts |= row.getExempt() != old.getExempt();
+
     if (found == null) {
       write(Invitations.created(name));
       creates = true;
@@ -152,12 +152,17 @@ public final class AccountChange {
     return endsTokens;
   }
 
+  /** For a new token, which a shard asks about before it refuses one, and what no shard acts on. */
+  public void letShardsLag() {
+    shardsMayLag = true;
+  }
+
   /**
-   * Whether it counts as made only once every shard has it. A sign-in does not. One that writes
-   * nothing may be the repeat of one that failed while it waited for that.
+   * Whether it counts as made only once every shard has it. Even one that alters nothing does,
+   * since it may be the repeat of one that failed while it waited for that.
    */
   public boolean awaitsEveryShard() {
-    return endsTokens || creates || exempts || !restated.isEmpty() || rows.isEmpty();
+    return !shardsMayLag || endsTokens || creates;
   }
 
   public void awaitNoOtherShard() {

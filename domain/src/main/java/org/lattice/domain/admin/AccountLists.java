@@ -121,6 +121,7 @@ public final class AccountLists {
                       result.complete(change);
                     }
                   })
+              .thenRun(domain::requireCaller)
               .thenCompose(_ -> AccountLog.commit(services, change));
         });
   }
@@ -171,6 +172,9 @@ public final class AccountLists {
       if (!keepTokens) {
         Accounts.endTokens(row);
       }
+    } else if (account.passwordHash() != null) {
+      // It may repeat a call that ended tokens, and failed while it waited.
+      change.awaitEarlierLeaders();
     }
     change.put(
         account.name(), row.setExempt(requireNonNullElse(account.exempt(), row.getExempt())));

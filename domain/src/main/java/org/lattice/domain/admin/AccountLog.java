@@ -1,5 +1,6 @@
 package org.lattice.domain.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,23 @@ public final class AccountLog {
 
   private AccountLog() {}
 
-  /** Fills in a change from the latest commit, and again until one takes effect. */
+  /**
+   * Fills in a change from the latest commit, and again until one takes effect or its caller has
+   * gone.
+   */
+  public static <T> CompletableFuture<T> change(
+      DomainAccess domain, Function<AccountChange, T> fill) {
+    return domain.call(
+        services ->
+            change(
+                services,
+                change -> {
+                  domain.requireCaller();
+                  return fill.apply(change);
+                }));
+  }
+
+  /** The same, for a change that undoes no other however late it comes. */
   public static <T> CompletableFuture<T> change(
       Services services, Function<AccountChange, T> fill) {
     return services
@@ -35,17 +52,16 @@ public final class AccountLog {
   /** For a change that release 0.3.0 would misread: it lets no token expire, and keeps no index. */
   static <T> CompletableFuture<T> changeOnceUpgraded(
       DomainAccess domain, Function<AccountChange, T> fill) {
-    return domain.call(
-        services ->
-            change(
-                services,
-                change -> {
-                  if (services.ledger().format() < AccountRows.FORMAT_WITH_PEOPLE) {
-                    throw new AccountConflictException(
-                        "The operator must first run lattice finish-upgrade.");
-                  }
-                  return fill.apply(change);
-                }));
+    return change(
+        domain,
+        change -> {
+          if (requireNonNull(domain.services()).ledger().format()
+              < AccountRows.FORMAT_WITH_PEOPLE) {
+            throw new AccountConflictException(
+                "The operator must first run lattice finish-upgrade.");
+          }
+          return fill.apply(change);
+        });
   }
 
   static AccountChange begin(Services services) {

@@ -127,6 +127,7 @@ public final class AccountTokens {
       makeRoom(change, name);
     }
     change.sweep(name);
+    change.letShardsLag();
     change.grant(key, label, account.generation(), limits);
     return token;
   }
@@ -229,12 +230,19 @@ public final class AccountTokens {
 
   /** Completes once no node takes a token that has ended, as the call that ended it would have. */
   public CompletableFuture<Void> awaitEnded() {
-    return accounts
-        .change(
-            change -> {
-              change.awaitEarlierLeaders();
-              return true;
-            })
-        .thenAccept(_ -> {});
+    return domain.call(
+        services ->
+            services
+                .calls()
+                .read(() -> true)
+                .thenCompose(_ -> services.sharedAccounts().reachEveryShard(true))
+                .thenCompose(_ -> services.outlastEarlierLeaders()));
+  }
+
+  /** The same if this is such a token, and otherwise at once. */
+  public CompletableFuture<Void> awaitEnded(String token) {
+    return domain
+        .read(services -> Accounts.rows(services).hasEnded(Tokens.key(token)))
+        .thenCompose(ended -> ended ? awaitEnded() : CompletableFuture.completedFuture(null));
   }
 }

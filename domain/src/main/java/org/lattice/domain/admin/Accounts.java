@@ -74,6 +74,11 @@ public final class Accounts {
     return new Accounts(domain, token);
   }
 
+  /** See {@link DomainAccess#forCaller}. */
+  public Accounts forCaller(Runnable check) {
+    return new Accounts(domain.forCaller(check), bearer);
+  }
+
   public AccountTokens tokens() {
     return new AccountTokens(domain, this);
   }
@@ -193,13 +198,15 @@ public final class Accounts {
     return change(
             change -> {
               change.put(name, edit.apply(change.guarded().get(name).toBuilder()));
+              // It may repeat a call that ended tokens, and failed while it waited.
+              change.awaitEarlierLeaders();
               return true;
             })
         .thenAccept(_ -> {});
   }
 
   <T> CompletableFuture<T> change(Function<AccountChange, T> fill) {
-    return domain.call(services -> AccountLog.change(services, fill));
+    return AccountLog.change(domain, fill);
   }
 
   static AccountRow.Builder endTokens(AccountRow.Builder row) {

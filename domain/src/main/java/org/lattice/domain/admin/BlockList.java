@@ -44,7 +44,8 @@ public record BlockList(DomainAccess domain, String address) {
     return AccountLog.changeOnceUpgraded(
         domain,
         change -> {
-          if (!row.hasValue() || change.read(row.getKey().toByteArray()) == null) {
+          boolean blocked = change.read(row.getKey().toByteArray()) != null;
+          if (blocked != row.hasValue()) {
             change.write(row);
           }
           change.awaitEarlierLeaders();

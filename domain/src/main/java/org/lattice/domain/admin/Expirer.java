@@ -61,6 +61,7 @@ public final class Expirer {
     }
     AccountChange change = AccountLog.begin(services);
     due.forEach(key -> Expiries.end(change, key));
+    change.letShardsLag(); // Nobody waits for an answer, and the next tokens must not either.
     var _ =
         AccountLog.commit(services, change)
             .whenComplete((_, failure) -> next.within(failure == null ? REST_NANOS : SECOND));

@@ -95,7 +95,7 @@ public final class Groups {
                             Keys.GROUP_MEMBER.of(group, one.getKey()),
                             ByteString.copyFromUtf8(one.getValue())))
                 .iterator());
-    return write(Iterators.partition(rows, ROWS_PER_STEP));
+    return write(group, Iterators.partition(rows, ROWS_PER_STEP));
   }
 
   /** Leaves the group with exactly these, and writes only what differs. */
@@ -112,12 +112,21 @@ public final class Groups {
         .thenCompose(found -> replace(group, Map.of()).thenApply(_ -> found));
   }
 
-  private CompletableFuture<Void> write(Iterator<List<Row>> entries) {
-    return entries.hasNext()
-        ? domain
-            .call(services -> services.leadership().request(Stored.write(entries.next())))
-            .thenCompose(_ -> write(entries))
-        : completedFuture(null);
+  private CompletableFuture<Void> write(String group, Iterator<List<Row>> entries) {
+    if (!entries.hasNext()) {
+      return completedFuture(null);
+    }
+    List<Row> rows = entries.next();
+    return AccountLog.change(
+            domain,
+            change -> {
+              // Every later call rewrites this row, so an entry that is held up takes no effect.
+              var _ = Resources.GROUPS.find(change::read, group);
+              rows.forEach(change::write);
+              change.letShardsLag();
+              return true;
+            })
+        .thenCompose(_ -> write(group, entries));
   }
 
   /** Visits each row's id and account, while the visitor returns true. */

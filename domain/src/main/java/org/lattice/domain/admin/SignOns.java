@@ -69,6 +69,7 @@ public final class SignOns {
           }
           AccountTokens.makeRoom(change, name);
           change.sweep(name);
+          change.letShardsLag();
           String token = name + "." + secret;
           change.grant(
               Tokens.key(token), AccountTokens.SIGN_IN, row.getGeneration(), expiresMillis);

@@ -42,6 +42,14 @@ public interface DomainAccess {
     return read;
   }
 
+  /** Throws if whoever asked for a change may have given up, and so have made later ones. */
+  default void requireCaller() {}
+
+  /** The same access for one caller, whose {@link #requireCaller} is this check. */
+  default DomainAccess forCaller(Runnable check) {
+    return new CallersAccess(this, check);
+  }
+
   /** Null while the store is being rebuilt. */
   @Nullable Services services();
 

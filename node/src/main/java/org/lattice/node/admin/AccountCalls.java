@@ -52,7 +52,7 @@ final class AccountCalls {
         .run(() -> Batches.read(request, Admin.NewAccount[].class))
         .thenCompose(
             given ->
-                put(given, keepTokens, newTokens, exempt)
+                put(request, given, keepTokens, newTokens, exempt)
                     .thenApply(
                         left -> {
                           log(request, given, left);
@@ -89,7 +89,11 @@ final class AccountCalls {
   }
 
   private CompletableFuture<AccountLists.LeftAlone> put(
-      List<Admin.NewAccount> given, long keepTokens, boolean newTokens, @Nullable Boolean exempt) {
+      Request request,
+      List<Admin.NewAccount> given,
+      long keepTokens,
+      boolean newTokens,
+      @Nullable Boolean exempt) {
     List<AccountLists.NewAccount> hashed = new ArrayList<>();
     for (Admin.NewAccount account : given) {
       if (account.password() != null) {
@@ -106,32 +110,36 @@ final class AccountCalls {
                   _ ->
                       password == null
                           ? completedFuture(null)
-                          : hash(account.name(), password, keepTokens))
+                          : hash(request, account.name(), password, keepTokens))
               .thenAccept(
                   hash ->
                       hashed.add(
                           new AccountLists.NewAccount(
                               account.name(), hash, account.token(), exempt)));
     }
-    return done.thenCompose(_ -> accounts.lists().put(hashed, keepTokens == 1, newTokens));
+    return done.thenCompose(
+        _ -> accountsFor(request).lists().put(hashed, keepTokens == 1, newTokens));
   }
 
   /** Tokens end when the hash changes, so a list that comes again must not get new salts. */
-  private CompletableFuture<String> hash(String name, String password, long keepTokens) {
+  private CompletableFuture<String> hash(
+      Request request, String name, String password, long keepTokens) {
     return keepTokens != UNLESS_CHANGED
-        ? passwords.hash(password)
+        ? request.allowingFor(passwords.hash(password))
         : accounts
             .find(name)
             .thenCompose(
                 account ->
-                    passwords.hashUnlessSame(
-                        password, account.map(Accounts.Account::passwordHash).orElse(null)));
+                    request.allowingFor(
+                        passwords.hashUnlessSame(
+                            password, account.map(Accounts.Account::passwordHash).orElse(null))));
   }
 
   CompletableFuture<Response> endInvalidTokens(Request request) {
     return worker
         .run(() -> Batches.read(request, Admin.NewAccount[].class))
-        .thenCompose(given -> accounts.lists().endInvalidTokens(withoutPasswords(given)))
+        .thenCompose(
+            given -> accountsFor(request).lists().endInvalidTokens(withoutPasswords(given)))
         .thenApply(Response::json);
   }
 
@@ -158,7 +166,7 @@ final class AccountCalls {
                     "%s is in the list twice",
                     one.name());
               }
-              return accounts.rename(names);
+              return accountsFor(request).rename(names);
             })
         .thenApply(_ -> Response.empty(204));
   }
@@ -176,15 +184,15 @@ final class AccountCalls {
   }
 
   CompletableFuture<Response> disable(Request request) {
-    return change(request, accounts::disable);
+    return change(request, accountsFor(request)::disable);
   }
 
   CompletableFuture<Response> enable(Request request) {
-    return change(request, accounts::enable);
+    return change(request, accountsFor(request)::enable);
   }
 
   CompletableFuture<Response> removePassword(Request request) {
-    return change(request, accounts::removePassword);
+    return change(request, accountsFor(request)::removePassword);
   }
 
   private CompletableFuture<Response> change(
@@ -236,6 +244,10 @@ final class AccountCalls {
               }
               return Response.empty(204);
             });
+  }
+
+  private Accounts accountsFor(Request request) {
+    return accounts.forCaller(request::requireAwaited);
   }
 
   private CompletableFuture<Accounts.Account> existing(Request request) {

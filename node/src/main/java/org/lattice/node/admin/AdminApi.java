@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.admin.SignOns;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Json;
 import org.lattice.node.http.Response;
@@ -31,7 +30,7 @@ public final class AdminApi {
     Worker worker = new Worker(node.loop(), "admin", MOST_WAITING_JOBS);
     var accounts = new AccountCalls(node.domain().accounts(), passwords, worker);
     var conversations = new ConversationCalls(node.shards(), router, worker);
-    var links = new LinkCalls(new SignOns(node.domain()), node.config().signOn(), worker);
+    var links = new LinkCalls(node.domain(), node.config().signOn(), worker);
     var control = new ControlCalls(node);
     var splits = new SplitCalls(node);
     var members = new MemberCalls(node);

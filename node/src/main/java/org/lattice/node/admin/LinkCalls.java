@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.Domain;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.admin.SignOns;
 import org.lattice.node.http.HttpException;
@@ -16,14 +17,14 @@ import org.lattice.node.session.AccessLog;
 import org.lattice.node.signon.SignOnConfig;
 
 /** The admin API's call that links accounts to the people whom the provider knows. */
-record LinkCalls(SignOns signOns, @Nullable SignOnConfig config, Worker worker) {
+record LinkCalls(Domain domain, @Nullable SignOnConfig config, Worker worker) {
   CompletableFuture<Response> put(Request request) {
     boolean removePasswords = request.number("remove_passwords", 0, 1, 0) == 1;
     return worker
         .run(() -> Batches.read(request, Admin.Link[].class))
         .thenCompose(
             given ->
-                signOns
+                new SignOns(domain.forCaller(request::requireAwaited))
                     .link(given.stream().map(this::link).toList(), removePasswords)
                     .thenRun(() -> log(request, given)))
         .thenApply(_ -> Response.empty(204));

@@ -26,6 +26,6 @@ final class BlockCalls {
   }
 
   private static BlockList of(Call call) {
-    return new BlockList(call.domain(), call.address());
+    return new BlockList(call.domain().forCaller(call.request()::requireAwaited), call.address());
   }
 }

@@ -59,6 +59,7 @@ final class NameCalls {
     return call.domain()
         .accounts()
         .bearing(call.request().bearer())
+        .forCaller(call.request()::requireAwaited)
         .rename(Map.of(call.account().name(), name))
         .thenApply(_ -> Response.empty(204));
   }

@@ -160,7 +160,11 @@ public final class UserApi {
     return server
         .bearers()
         .authenticate(errand.request())
-        .thenCompose(account -> atHand(Call.of(server, errand, account)))
+        .thenCompose(
+            account -> {
+              errand.request().requireRecent();
+              return atHand(Call.of(server, errand, account));
+            })
         .thenCompose(call -> inTurn(call, errand.route()))
         .exceptionally(
             failure -> {

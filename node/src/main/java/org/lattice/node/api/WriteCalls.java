@@ -246,6 +246,7 @@ final class WriteCalls {
   }
 
   static CompletableFuture<Response> setParticipant(Call call) {
+    call.request().requireAwaited();
     Op op =
         new Op.SetParticipant(
             PeopleCalls.address(call.request().parameter("address")),
@@ -254,6 +255,7 @@ final class WriteCalls {
   }
 
   static CompletableFuture<Response> remove(Call call) {
+    call.request().requireAwaited();
     Op op = new Op.RemoveParticipant(PeopleCalls.address(call.request().parameter("address")));
     return apply(call, null, new Change.Plain(List.of(op)));
   }

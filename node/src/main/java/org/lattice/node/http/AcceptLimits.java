@@ -1,8 +1,6 @@
 package org.lattice.node.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import org.lattice.domain.budget.Budget;
 import org.lattice.network.Transport;
 
@@ -23,8 +21,6 @@ public record AcceptLimits(int places, int spare) {
    */
   static final int LONGEST_QUEUE_MILLIS = 6000;
 
-  private static final int TCP_ESTABLISHED = 1;
-
   public static int mostConnections() {
     return of(Transport.mostOpenFiles(), new Budget(Runtime.getRuntime().maxMemory())).places();
   }
@@ -35,12 +31,9 @@ public record AcceptLimits(int places, int spare) {
         (int) Math.min(budget.mostConnections(), files - reserved), reserved / 4);
   }
 
-  /** Whether its client has gone, or soon will. Only Linux says. */
+  /** Whether its client has gone, or soon will. */
   static boolean isAbandoned(Channel channel) {
-    if (!(channel instanceof EpollSocketChannel socket)) {
-      return false;
-    }
-    EpollTcpInfo info = socket.tcpInfo();
-    return info.state() != TCP_ESTABLISHED || info.lastDataRecv() > LONGEST_QUEUE_MILLIS;
+    TcpState state = TcpState.of(channel);
+    return state.hungUp() || state.silentMillis() > LONGEST_QUEUE_MILLIS;
   }
 }

@@ -44,7 +44,7 @@ final class ForwardedCall {
   CompletableFuture<Response> start(Asking.Head head) {
     tunnel.listen(this::receive, this::failed);
     tunnel.send(Asking.newBuilder().setRequest(head).build());
-    look.roughlyWithin(LOOK_NANOS);
+    lookAtClient();
     return answer;
   }
 

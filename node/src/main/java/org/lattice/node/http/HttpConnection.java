@@ -248,6 +248,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
 
     var source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     Request request = new Request(head, body, upload, source, this);
+    if (request.writes()) {
+      TcpState state = TcpState.of(channel);
+      request.setUnreadMillis(state.silentMillis());
+      if (state.hungUp()) {
+        inputEnded = true;
+      }
+    }
     meter.toNode(
         body.length,
         () -> {

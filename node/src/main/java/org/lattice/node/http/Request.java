@@ -2,6 +2,8 @@ package org.lattice.node.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
@@ -22,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.TokenUse;
@@ -47,6 +50,12 @@ public final class Request {
         }
       };
 
+  private static final long PATIENCE_NANOS =
+      MILLISECONDS.toNanos(AcceptLimits.LONGEST_QUEUE_MILLIS);
+
+  /** For a client that sends its call and at once closes its half, to which it has a right. */
+  private static final long HUNG_UP_PATIENCE_NANOS = SECONDS.toNanos(1);
+
   private static final String BEARER = "Bearer ";
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -56,6 +65,11 @@ public final class Request {
   /** What a request needs of its connection. For any thread. */
   interface Caller {
     boolean hasHungUp();
+
+    /** Whether another node has answered in this one's place, with 503. */
+    default boolean wasTurnedAway() {
+      return false;
+    }
 
     void markAsOperator();
   }
@@ -70,6 +84,7 @@ public final class Request {
   private Map<String, String> parameters = Map.of();
   private volatile boolean operator;
   private TokenUse use = TokenUse.CREDENTIALS;
+  private volatile long arrivedNanos = System.nanoTime();
   private int hops;
   private List<String> findings = List.of();
 
@@ -104,6 +119,46 @@ public final class Request {
   /** Whether the client has closed its half of the connection, and so may not hear the answer. */
   public boolean isAbandoned() {
     return caller.hasHungUp();
+  }
+
+  /**
+   * Answers 503 to a write whose client may have given up on it. That client may have repeated it
+   * at another node, and made later changes, which this one would undo.
+   */
+  public void requireRecent() {
+    long patience = isAbandoned() ? HUNG_UP_PATIENCE_NANOS : PATIENCE_NANOS;
+    if (writes() && (caller.wasTurnedAway() || System.nanoTime() - arrivedNanos > patience)) {
+      throw HttpException.unavailable("This call waited too long at this node. Repeat it.");
+    }
+  }
+
+  /**
+   * The same for a change to an account, and stricter: a call that a cut link has held back looks
+   * new, but for the close that comes with it.
+   */
+  public void requireAwaited() {
+    if (writes() && isAbandoned()) {
+      throw HttpException.unavailable(
+          "Keep both halves of the connection open until this call is answered.");
+    }
+    requireRecent();
+  }
+
+  /** For a step that a client knows to be slow. Its time does not age the request. */
+  public <T> CompletableFuture<T> allowingFor(CompletableFuture<T> step) {
+    long ageNanos = System.nanoTime() - arrivedNanos;
+    return step.whenComplete((_, _) -> arrivedNanos = System.nanoTime() - ageNanos);
+  }
+
+  boolean writes() {
+    return !head.method().equals(HttpMethod.GET)
+        && !head.method().equals(HttpMethod.HEAD)
+        && !head.method().equals(HttpMethod.OPTIONS);
+  }
+
+  /** It had lain in the kernel for so long when it was read. */
+  void setUnreadMillis(long millis) {
+    arrivedNanos = System.nanoTime() - MILLISECONDS.toNanos(millis);
   }
 
   /** It is answered, however long that takes and however full the node is. */

@@ -104,6 +104,7 @@ public final class Router {
   }
 
   private CompletableFuture<Response> route(Request request) {
+    request.requireRecent();
     request.lookThrough(proxies);
     String method = request.method().equals("HEAD") ? "GET" : request.method();
     List<String> path = segments(request.path());

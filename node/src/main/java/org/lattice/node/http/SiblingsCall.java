@@ -23,6 +23,7 @@ final class SiblingsCall implements Request.Caller {
   private final Traffic traffic;
   private @Nullable TunnelStream stream;
   private volatile boolean hungUp;
+  private volatile boolean turnedAway;
   private CompletableFuture<ByteString> piece = new CompletableFuture<>();
 
   SiblingsCall(Loop loop, Tunnel tunnel, Router router, Traffic traffic) {
@@ -39,6 +40,11 @@ final class SiblingsCall implements Request.Caller {
   @Override
   public boolean hasHungUp() {
     return hungUp;
+  }
+
+  @Override
+  public boolean wasTurnedAway() {
+    return turnedAway;
   }
 
   @Override
@@ -118,6 +124,7 @@ final class SiblingsCall implements Request.Caller {
 
   private void ended() {
     piece.completeExceptionally(HttpException.unavailable("The caller has gone."));
+    turnedAway = true;
     hungUp = true;
     if (stream != null) {
       stream.readerGone();

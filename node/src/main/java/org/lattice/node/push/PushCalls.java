@@ -6,10 +6,8 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Domain;
-import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.admin.AccountLog;
 import org.lattice.domain.proto.AttentionProto.Subscription;
@@ -54,21 +52,18 @@ public record PushCalls(Domain domain, Bearers bearers, PushServices services) {
     if (services.origins().isEmpty()) {
       return Response.json(new Offer(null)).now();
     }
-    return change(change -> Subscriptions.key(change, PushRequests::newKey))
+    return AccountLog.change(domain, change -> Subscriptions.key(change, PushRequests::newKey))
         .thenApply(key -> BASE64.encode(PushRequests.keys(key).getApplicationServerKey()))
         .thenApply(key -> Response.json(new Offer(key)));
   }
 
   private CompletableFuture<Response> set(Request request, @Nullable Subscription subscription) {
-    return change(
+    return AccountLog.change(
+        domain.forCaller(request::requireAwaited),
         change -> {
           Subscriptions.set(change, Tokens.key(request.bearer()), subscription);
           return Response.empty(204);
         });
-  }
-
-  private <T> CompletableFuture<T> change(Function<AccountChange, T> fill) {
-    return domain.call(root -> AccountLog.change(root, fill));
   }
 
   private Subscription subscription(Wanted wanted) {

@@ -4,14 +4,17 @@ import com.unboundid.scim2.common.exceptions.ScimException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.lattice.domain.Domain;
 import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.admin.Groups;
 import org.lattice.domain.admin.Provisioning;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.service.DomainAccess;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
 import org.lattice.node.http.Worker;
@@ -41,19 +44,25 @@ public final class ScimApi {
       NodeConfig config) {
     Worker worker = new Worker(loop, "scim", MOST_WAITING_JOBS);
     ScimApi api = new ScimApi(router, guard, worker);
-    var provisioning = new Provisioning(domain, config.scim().adopts());
+
     String issuer = config.signOn() == null ? null : config.signOn().registration().issuer();
     String base = config.self().url() + ROOT;
     for (Kind kind : Kind.values()) {
-      var reads = new ResourceReads(kind, provisioning, new Groups(domain), worker, base);
-      var writes = new ResourceWrites(kind, reads, loop, issuer);
+      Function<Request, ResourceReads> reads =
+          request -> {
+            DomainAccess access = domain.forCaller(request::requireAwaited);
+            var provisioning = new Provisioning(access, config.scim().adopts());
+            return new ResourceReads(kind, provisioning, new Groups(access), worker, base);
+          };
+      Function<Request, ResourceWrites> writes =
+          reads.andThen(its -> new ResourceWrites(kind, its, loop, issuer));
       String one = kind.endpoint() + "/{id}";
-      api.add("GET", kind.endpoint(), reads::list);
-      api.add("POST", kind.endpoint(), writes::create);
-      api.add("GET", one, reads::get);
-      api.add("PUT", one, writes::change);
-      api.add("PATCH", one, writes::change);
-      api.add("DELETE", one, writes::delete);
+      api.add("GET", kind.endpoint(), request -> reads.apply(request).list(request));
+      api.add("POST", kind.endpoint(), request -> writes.apply(request).create(request));
+      api.add("GET", one, request -> reads.apply(request).get(request));
+      api.add("PUT", one, request -> writes.apply(request).change(request));
+      api.add("PATCH", one, request -> writes.apply(request).change(request));
+      api.add("DELETE", one, request -> writes.apply(request).delete(request));
     }
     api.add("GET", "/ServiceProviderConfig", _ -> worker.run(Discovery::features));
     api.addFixed("/ResourceTypes", Discovery::types);

@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lattice.domain.Domain;
+import org.lattice.domain.account.TokenUse;
+import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.call.EndedTokenException;
@@ -41,7 +43,15 @@ public final class Bearers {
     return counted(
             request,
             requireNonNullElse(accounts.tokens().knownOwner(token), STRANGERS),
-            () -> accounts.tokens().identify(token))
+            () ->
+                accounts
+                    .tokens()
+                    .identify(token)
+                    .thenCompose(
+                        found ->
+                            found.isEmpty() && endsItsOwnToken(request)
+                                ? accounts.tokens().awaitEnded(token).thenApply(_ -> found)
+                                : completedFuture(found)))
         .thenApply(found -> found.orElseThrow(EndedTokenException::new))
         .thenApply(
             bearer -> {
@@ -59,6 +69,15 @@ public final class Bearers {
     if (accounts.tokens().knownOwner(request.bearer()) == null) {
       throw new EndedTokenException();
     }
+  }
+
+  /**
+   * Its caller takes 401 for success, and it may repeat a call that some shard has yet to hear of.
+   */
+  private static boolean endsItsOwnToken(Request request) {
+    return request.use().equals(TokenUse.SIGN_OUT)
+        || (request.method().equals("DELETE")
+            && request.path().equals("/v1/tokens/" + AccountTokens.idOf(request.bearer())));
   }
 
   <T> CompletableFuture<T> counted(

@@ -1,12 +1,14 @@
 package org.lattice.node.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import java.net.InetAddress;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -113,9 +115,12 @@ public final class SignIn {
         .authenticate(request)
         .thenCompose(
             account -> {
+              request.requireRecent();
               NewPassword given = smallJson(request, NewPassword.class);
               PasswordHasher.checkNew(given.replacement(), "The new password");
-              return check(account.name(), Optional.of(account), given.current(), request)
+              return request
+                  .allowingFor(
+                      check(account.name(), Optional.of(account), given.current(), request))
                   .thenCompose(
                       right ->
                           right
@@ -134,11 +139,19 @@ public final class SignIn {
     if (!account.passwordReceipt().equals(receipt(given, request))) {
       throw notTheOldPassword();
     }
+    return requireInForce(account, given, request, SignIn::notTheOldPassword);
+  }
+
+  private CompletableFuture<Void> requireInForce(
+      Accounts.Account account,
+      NewPassword given,
+      Request request,
+      Supplier<HttpException> otherwise) {
     return check(account.name(), Optional.of(account), given.replacement(), request)
         .thenCompose(
             right -> {
               if (!right) {
-                throw notTheOldPassword();
+                throw otherwise.get();
               }
               return accounts.tokens().awaitEnded();
             });
@@ -153,24 +166,33 @@ public final class SignIn {
 
   private CompletableFuture<Void> change(
       Accounts.Account checked, NewPassword given, Request request) {
-    return passwords
-        .hash(given.replacement())
+    return request
+        .allowingFor(passwords.hash(given.replacement()))
         .thenCompose(
-            hash -> {
-              // Its client has turned to another node, and may since have changed the password
-              // back.
-              if (request.isAbandoned()) {
-                throw HttpException.unavailable("The client has gone.");
-              }
-              return accounts.changePassword(
-                  checked, hash, request.bearer(), receipt(given, request));
-            })
-        .thenAccept(
+            hash ->
+                accounts
+                    .forCaller(request::requireAwaited)
+                    .changePassword(checked, hash, request.bearer(), receipt(given, request)))
+        .thenCompose(
             changed -> {
               if (!changed) {
-                throw HttpException.conflict("The account has just been changed. Try again.");
+                return requireOvertaken(given, request);
               }
               AccessLog.record(request, checked.name() + " changed their password");
+              return completedFuture(null);
+            });
+  }
+
+  /** The account has changed under this call, which is right if another try of it did that. */
+  private CompletableFuture<Void> requireOvertaken(NewPassword given, Request request) {
+    return bearers
+        .authenticate(request)
+        .thenCompose(
+            now -> {
+              if (!now.passwordReceipt().equals(receipt(given, request))) {
+                throw justChanged();
+              }
+              return requireInForce(now, given, request, SignIn::justChanged);
             });
   }
 
@@ -226,6 +248,10 @@ public final class SignIn {
   /** Not 401, which would tell the caller that its token is no good. */
   private static HttpException notTheOldPassword() {
     return new HttpException(403, "forbidden", "The current password is wrong.");
+  }
+
+  private static HttpException justChanged() {
+    return HttpException.conflict("The account has just been changed. Try again.");
   }
 
   private static HttpException wrong() {

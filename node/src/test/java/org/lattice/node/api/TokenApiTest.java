@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -211,6 +212,53 @@ class TokenApiTest extends ApiFixture {
       assertThat(status).isIn(200, 503);
       answered += status == 200 ? 1 : 0;
     }
+  }
+
+  @Test
+  void aNodeThatWakesGivesNoAccessBackForACallerWhoHasGone() throws Exception {
+    LocalNode leader = a.leader().orElseThrow();
+    LocalNode paused = a.nodes().get((leader.index() + 1) % 3);
+    Program kim = Program.signUp(a, "kim");
+    String secret = Files.readString(paused.config().paths().adminSecret()).strip();
+    paused.process().pause();
+    try (Socket enabling = giveUp(paused, "POST /admin/accounts/kim/enable", secret);
+        Socket unblocking = giveUp(paused, "DELETE /v1/blocks/" + kim.address(), alice.token())) {
+      leader.admin().disable("kim");
+      alice.through(leader.url()).steadily("PUT blocks/" + kim.address(), "").ok();
+      paused.process().resume();
+      for (Socket socket : List.of(enabling, unblocking)) {
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .startsWith("HTTP/1.1 503");
+      }
+    } finally {
+      paused.process().resume();
+    }
+    paused.awaitReady();
+    assertThat(leader.admin().account("kim").orElseThrow().disabled()).isTrue();
+    assertThat(alice.call("GET blocks").ok().text()).contains(kim.address());
+  }
+
+  private static Socket giveUp(LocalNode node, String request, String token) throws IOException {
+    Socket socket = new Socket(node.url().getHost(), node.url().getPort());
+    socket
+        .getOutputStream()
+        .write(
+            "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(request, token)
+                .getBytes(UTF_8));
+    socket.shutdownOutput();
+    return socket;
+  }
+
+  @Test
+  void triesOfOneChangeOfPasswordThatOverlapAllSucceed() throws Exception {
+    Program lee = signIn("lee");
+    String change = "{'current':'%s','replacement':'a new one'}".formatted(PASSWORD);
+    var tries =
+        a.urls().stream().map(node -> send(lee.through(node), "POST password", change)).toList();
+    assertThat(tries.stream().map(one -> one.join().statusCode()))
+        .contains(204)
+        .isSubsetOf(204, 503);
   }
 
   @Test

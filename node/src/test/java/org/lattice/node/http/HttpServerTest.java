@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -382,6 +384,23 @@ class HttpServerTest {
         .containsPattern(dated)
         .endsWith("\"x\"");
     assertThat(raw("nonsense\r\n\r\n")).containsPattern(dated);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWriteThatLayUnreadForLongIsRefusedThoughItsConnectionIsOpen() throws Exception {
+    router.add("PUT", "/note", _ -> Response.empty(204).now());
+    CompletableFuture<Void> awake = new CompletableFuture<>();
+    sockets.forEach(one -> one.execute(awake::join));
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("PUT /note HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+      Thread.sleep(AcceptLimits.LONGEST_QUEUE_MILLIS + 200);
+      awake.complete(null);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains(" 503 ");
+    } finally {
+      awake.complete(null);
+    }
+    assertThat(raw("PUT /note HTTP/1.0\r\n\r\n")).contains(" 204 ");
   }
 
   @Test
