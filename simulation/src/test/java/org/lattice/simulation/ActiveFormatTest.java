@@ -94,6 +94,20 @@ class ActiveFormatTest {
   }
 
   @Test
+  void anAddedNodeMustBeHeardToo() {
+    federation.enrol("alice@a.test");
+    SimulatedNode added = domain.startAnother();
+    added.kill();
+    domain.call(root -> root.operator().addNode(domain.member(added.number())));
+    assertThat(finishAt(domain.leader())).containsExactly(added.number());
+
+    added.restart();
+    federation.runFor(Duration.ofSeconds(30));
+
+    assertThat(finishAt(domain.leader())).isEmpty();
+  }
+
+  @Test
   void itOutlastsAPowerCutAndAnEmptyDisk() {
     awaitAllAt(EARLIER);
     assertThat(finishAt(domain.leader())).isEmpty();

@@ -151,6 +151,7 @@ public final class Gossip implements Siblings.Receiver {
     return reports
         .get()
         .setStamp(own.get().stamp())
+        .setNewestFormat(Stored.FORMAT)
         .setSentNanos(loop.nanos())
         .setRooted(own.isRooted())
         .build();

@@ -17,6 +17,7 @@ import org.lattice.domain.proto.CallProto.Formats;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap.Shard;
 import org.lattice.platform.Alarm;
@@ -102,7 +103,8 @@ public final class Upgrade {
   private CompletableFuture<Integer> newestAt(int member) {
     int seat = node.map().holding(0).nodes().indexOf(member);
     if (seat < 0) {
-      return completedFuture(0);
+      NodeReport report = node.roll().report(member);
+      return completedFuture(report == null ? 0 : report.getNewestFormat());
     }
     return parts
         .leadership()
