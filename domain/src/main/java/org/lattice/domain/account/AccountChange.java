@@ -199,7 +199,7 @@ public final class AccountChange {
     return Stored.write(rows).toBuilder().addAllExpected(expected.values()).build();
   }
 
-  private void putToken(ByteString key, TokenRow.Builder token, long generation) {
+  public void putToken(ByteString key, TokenRow.Builder token, long generation) {
     write(Stored.put(key.toByteArray(), token.setGeneration(generation).build().toByteString()));
   }
 

@@ -34,6 +34,12 @@ public final class AccountRows {
   /** From this format on, tokens may expire, and accounts have links, resources and names. */
   public static final int FORMAT_WITH_PEOPLE = 4;
 
+  /** From this one on, a deactivation is remembered while the operator has the account disabled. */
+  public static final int FORMAT_WITH_LEAVERS = 5;
+
+  /** In the trace of a limited token that only a restore has ended. No account reaches it. */
+  public static final long NO_GENERATION = Long.MAX_VALUE;
+
   private static final byte ACCOUNTS = Keys.ACCOUNT.of()[0];
   private static final byte TOKENS = Keys.TOKEN.of()[0];
   private static final byte TRACES = Keys.ENDED_TOKEN.of()[0];
@@ -133,6 +139,10 @@ public final class AccountRows {
   public boolean isLimited(ByteString key) {
     TokenRow token = token(key);
     return token != null && token.hasScope();
+  }
+
+  public boolean wasEndedByRestore(ByteString key) {
+    return Arrays.equals(trace(key), Longs.toByteArray(NO_GENERATION));
   }
 
   /** Whether the token has a row or a trace. */

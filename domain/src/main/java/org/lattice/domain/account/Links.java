@@ -19,17 +19,26 @@ public final class Links {
 
   /** The name of the account that is linked to the identity. The change depends on that. */
   public static @Nullable String holder(AccountChange change, Identity identity) {
-    byte[] row = change.read(key(identity));
-    String name = row == null ? null : new String(row, UTF_8);
+    String name = lastHolder(change, identity);
     return name != null && change.guarded().get(name).getIdentity().equals(identity) ? name : null;
+  }
+
+  /** The same, even if it has been unlinked since. */
+  public static @Nullable String lastHolder(AccountChange change, Identity identity) {
+    byte[] row = change.read(key(identity));
+    return row == null ? null : new String(row, UTF_8);
   }
 
   /** The limits are those of OpenID Connect Core, section 2. */
   public static Identity identity(String issuer, String subject) {
     checkArgument(
-        subject.matches("[ -~]{1,255}") && subject.equals(subject.strip()),
+        isSubject(subject),
         "A subject is 1 to 255 printable ASCII characters, with no space at either end.");
     return Identity.newBuilder().setIssuer(issuer).setSubject(subject).build();
+  }
+
+  public static boolean isSubject(String text) {
+    return text.matches("[ -~]{1,255}") && text.equals(text.strip());
   }
 
   static Row row(Identity identity, String name) {

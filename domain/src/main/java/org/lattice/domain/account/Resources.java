@@ -32,6 +32,9 @@ public enum Resources {
   public record Term(String attribute, String value) {
     /** Every resource has this one. */
     public static final Term ANY = new Term("", "");
+
+    /** A user for whom the directory sends no display name. */
+    public static final Term UNNAMED = new Term("unnamed", "");
   }
 
   public @Nullable ResourceRow find(AccountRows.Reader reader, String id) {
@@ -44,6 +47,10 @@ public enum Resources {
     String digest =
         Hashing.sha256().hashString(term.value().toLowerCase(Locale.ROOT), UTF_8).toString();
     return Keys.RESOURCE_BY.of(kind, term.attribute(), digest.substring(0, DIGEST_DIGITS));
+  }
+
+  public boolean has(AccountChange change, String id, Term term) {
+    return change.read(Bytes.concat(prefix(term), id.getBytes(UTF_8))) != null;
   }
 
   /** Creates or replaces one. No other may have its {@code unique} term. */

@@ -1,6 +1,7 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
@@ -14,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Doubts;
 import org.lattice.domain.account.Tokens;
@@ -176,33 +178,53 @@ public final class Accounts {
 
   /** Takes away the password and every token. This settles a lock. */
   public CompletableFuture<Void> disable(String name) {
-    return update(name, Accounts::disabled);
+    return update(name, row -> disabled(row.getDeactivated() ? markAsLeft(domain, row) : row))
+        .thenAccept(_ -> {});
+  }
+
+  static AccountRow.Builder markAsLeft(DomainAccess domain, AccountRow.Builder row) {
+    return row.setLeft(
+        requireNonNull(domain.services()).ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS);
   }
 
   static AccountRow.Builder disabled(AccountRow.Builder row) {
     return endTokens(row).clearPasswordHash().setDisabled(true).clearLock().clearDeactivated();
   }
 
-  /** So does this. The account then needs a new password or token: the old ones stay ended. */
+  /**
+   * So does this. The account then needs a new password or token: the old ones stay ended. Someone
+   * who has also left stays out, and the call fails.
+   */
   public CompletableFuture<Void> enable(String name) {
-    return update(name, row -> row.clearDisabled().clearLock().clearDeactivated());
+    return update(
+            name, row -> row.clearLock().setDisabled(row.getLeft()).setDeactivated(row.getLeft()))
+        .thenAccept(
+            row -> {
+              if (row.getDisabled()) {
+                throw new AccountConflictException(
+                    "The directory has deactivated %s, who stays disabled until it sends active: true."
+                        .formatted(name));
+              }
+            });
   }
 
   /** If there was a password, this ends every token, since any of them may have come from it. */
   public CompletableFuture<Void> removePassword(String name) {
     return update(
-        name, row -> row.getPasswordHash().isEmpty() ? row : endTokens(row).clearPasswordHash());
+            name, row -> row.getPasswordHash().isEmpty() ? row : endTokens(row).clearPasswordHash())
+        .thenAccept(_ -> {});
   }
 
-  private CompletableFuture<Void> update(String name, UnaryOperator<AccountRow.Builder> edit) {
+  private CompletableFuture<AccountRow> update(
+      String name, UnaryOperator<AccountRow.Builder> edit) {
     return change(
-            change -> {
-              change.put(name, edit.apply(change.guarded().get(name).toBuilder()));
-              // It may repeat a call that ended tokens, and failed while it waited.
-              change.awaitEarlierLeaders();
-              return true;
-            })
-        .thenAccept(_ -> {});
+        change -> {
+          AccountRow.Builder row = edit.apply(change.guarded().get(name).toBuilder());
+          change.put(name, row);
+          // It may repeat a call that ended tokens, and failed while it waited.
+          change.awaitEarlierLeaders();
+          return row.build();
+        });
   }
 
   <T> CompletableFuture<T> change(Function<AccountChange, T> fill) {

@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.lattice.domain.proto.LedgerProto.Identity;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.text.PersonNames;
+import org.lattice.domain.text.Spellings;
 import org.lattice.platform.Store;
 
 /** The users and groups that an organisation's directory manages. See journal/provisioning.md. */
@@ -32,7 +34,7 @@ public final class Provisioning {
   private static final int IDS_PER_RESOURCE = 16;
 
   private final DomainAccess domain;
-  private final boolean adopts;
+  private final Naming naming;
 
   /** A group is always {@code active}. */
   public record Resource(ResourceRow row, boolean active) {}
@@ -51,15 +53,29 @@ public final class Provisioning {
   /**
    * What a user's resource says of their account.
    *
+   * @param displayName null to leave it as it is
    * @param identity null unless it is new or has changed
+   * @param earlier the identity that the resource had until now
    * @param active null to leave it as it is
    */
-  public record User(String displayName, @Nullable Identity identity, @Nullable Boolean active) {}
+  public record User(
+      @Nullable String displayName,
+      @Nullable Identity identity,
+      @Nullable Identity earlier,
+      @Nullable Boolean active) {}
 
-  /** If it {@code adopts}, a new user takes over an account of their name that nobody claims. */
-  public Provisioning(DomainAccess domain, boolean adopts) {
+  /**
+   * How a user who is linked to no account gets one.
+   *
+   * @param adopts they take over an account of their name that nobody claims
+   * @param domains what may follow the @ in their name. If it is null anything may, but only the
+   *     domain's own name adopts.
+   */
+  public record Naming(boolean adopts, @Nullable List<String> domains) {}
+
+  public Provisioning(DomainAccess domain, Naming naming) {
     this.domain = domain;
-    this.adopts = adopts;
+    this.naming = naming;
   }
 
   public CompletableFuture<Optional<Resource>> find(Resources kind, String id) {
@@ -116,15 +132,17 @@ public final class Provisioning {
   }
 
   /** The account stays, disabled, so that nobody else gets its address. */
-  public CompletableFuture<Boolean> removeUser(String id) {
+  public CompletableFuture<Boolean> removeUser(String id, @Nullable Identity identity) {
     return AccountLog.changeOnceUpgraded(
         domain,
         change -> {
           ResourceRow old = Resources.USERS.find(change::read, id);
+          change.awaitEarlierLeaders(); // It may be a repeat.
           if (old != null) {
             AccountRow.Builder row = change.guarded().get(old.getName()).toBuilder();
             setActive(row, false);
             change.put(old.getName(), row.clearResource());
+            setActiveWhereLinked(change, identity, old.getName(), false);
           }
           return old != null;
         });
@@ -161,17 +179,31 @@ public final class Provisioning {
     }
     if (user.active() != null) {
       setActive(row, user.active());
+      setActiveWhereLinked(change, identity == null ? user.earlier() : null, name, user.active());
     }
     if (row.getDisabled()) {
       // It may repeat a call that failed while it waited for every shard.
       change.awaitEarlierLeaders();
     }
-    change.put(name, row.setDisplayName(user.displayName()).setResource(draft.next().getId()));
+    if (user.displayName() != null) {
+      row.setDisplayName(user.displayName());
+    }
+    change.put(name, row.setResource(draft.next().getId()));
     return new Resource(draft.next().toBuilder().setName(name).build(), !row.getDisabled());
   }
 
   private String accountFor(AccountChange change, Draft draft, @Nullable String linked) {
-    String name = linked == null ? PersonNames.account(draft.unique().value()) : linked;
+    String userName = draft.unique().value();
+    int at = userName.lastIndexOf('@');
+    List<String> domains =
+        requireNonNullElse(naming.domains(), List.of(domain.settings().domain()));
+    boolean guest = at >= 0 && !domains.contains(Spellings.domain(userName.substring(at + 1)));
+    checkArgument(
+        linked != null || !guest || naming.domains() == null,
+        "This server makes accounts only for names at %s. An operator can add to its domains, or link this user's externalId to an account.",
+        String.join(" or ", domains));
+    boolean adopts = naming.adopts() && !guest;
+    String name = linked == null ? PersonNames.account(userName) : linked;
     AccountRow row = change.guarded().find(name);
     if (row == null) {
       return name;
@@ -192,12 +224,27 @@ public final class Provisioning {
     return new AccountConflictException("That externalId belongs to the account " + holder + ".");
   }
 
+  /** The operator may have moved a user's link away from the account that has their resource. */
+  private void setActiveWhereLinked(
+      AccountChange change, @Nullable Identity identity, String own, boolean active) {
+    String holder = identity == null ? null : Links.holder(change, identity);
+    if (holder != null && !holder.equals(own)) {
+      AccountRow.Builder row = change.guarded().get(holder).toBuilder();
+      if (!active || row.getResource().isEmpty()) {
+        setActive(row, active);
+        change.put(holder, row);
+      }
+    }
+  }
+
   /** It never enables an account that an operator or a restore has disabled. */
-  private static void setActive(AccountRow.Builder row, boolean active) {
-    if (active && row.getDeactivated()) {
-      row.clearDisabled().clearDeactivated();
-    } else if (!active && !row.getDisabled()) {
+  private void setActive(AccountRow.Builder row, boolean active) {
+    if (active) {
+      row.setDisabled(row.getDisabled() && !row.getDeactivated()).clearDeactivated().clearLeft();
+    } else if (!row.getDisabled()) {
       Accounts.disabled(row).setDeactivated(true);
+    } else if (!row.getDeactivated()) {
+      Accounts.markAsLeft(domain, row);
     }
   }
 

@@ -54,8 +54,10 @@ public final class Restore {
       accounts.forEachToken(after, key -> keys.add(key) && keys.size() < ROWS_PER_BATCH);
       AccountChange change = new AccountChange(store, 0);
       for (ByteString key : keys) {
-        if (accounts.hasEnded(key) || accounts.isLimited(key)) {
+        if (accounts.hasEnded(key)) {
           change.end(key);
+        } else if (accounts.isLimited(key)) {
+          change.suspend(key, AccountRows.NO_GENERATION);
         } else {
           change.suspend(key, accounts.get(Tokens.name(key)).getGeneration());
         }

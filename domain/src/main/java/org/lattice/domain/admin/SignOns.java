@@ -14,6 +14,7 @@ import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.account.Expiries;
 import org.lattice.domain.account.Links;
+import org.lattice.domain.account.Resources;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Identity;
@@ -61,7 +62,7 @@ public final class SignOns {
             throw new AccountConflictException("Your account is disabled. Ask your administrator.");
           }
           AccountRow.Builder now = row.toBuilder().setIdentity(person.identity());
-          if (!person.displayName().isEmpty() && row.getResource().isEmpty()) {
+          if (!person.displayName().isEmpty() && !isNamedByDirectory(change, row)) {
             now.setDisplayName(person.displayName());
           }
           if (!now.build().equals(row)) {
@@ -111,6 +112,7 @@ public final class SignOns {
         throw new AccountConflictException(
             "The subject given for %s is linked to %s.".formatted(link.name(), holder));
       }
+      requireMovable(change, link.identity(), link.name());
       row.setIdentity(link.identity());
       if (removePassword) {
         row.clearPasswordHash();
@@ -123,6 +125,32 @@ public final class SignOns {
     change.put(link.name(), row);
     // It may repeat one that ended tokens, and failed while it waited for every shard.
     change.awaitEarlierLeaders();
+  }
+
+  private static boolean isNamedByDirectory(AccountChange change, AccountRow row) {
+    return !row.getResource().isEmpty()
+        && !row.getDisplayName().isEmpty()
+        && !Resources.USERS.has(change, row.getResource(), Resources.Term.UNNAMED);
+  }
+
+  /** A link must not take someone out of their directory's reach. */
+  private static void requireMovable(AccountChange change, Identity identity, String name) {
+    String former = Links.lastHolder(change, identity);
+    if (former == null || former.equals(name)) {
+      return;
+    }
+    AccountRow from = change.guarded().get(former);
+    AccountRow to = change.guarded().get(name);
+    if ((from.getDeactivated() || from.getLeft()) && !to.getDisabled()) {
+      throw new AccountConflictException(
+          "The directory has deactivated the subject given for %s, as %s. Enable that account first."
+              .formatted(name, former));
+    }
+    if (!from.getResource().isEmpty() && !to.getResource().isEmpty()) {
+      throw new AccountConflictException(
+          "The directory has %s and %s as two users. Delete one of them there first."
+              .formatted(former, name));
+    }
   }
 
   /** An account is never found by its name, which the provider may have given to someone new. */

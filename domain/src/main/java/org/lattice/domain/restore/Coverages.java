@@ -21,6 +21,10 @@ final class Coverages {
     return epoch + ((long) shard << EPOCH_BITS);
   }
 
+  static long epochOf(long key) {
+    return key % (1L << EPOCH_BITS);
+  }
+
   /**
    * What data of this log must cover to be later. Its epoch's other logs have other conversations.
    */

@@ -1,8 +1,10 @@
 package org.lattice.domain.restore;
 
 import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.account.Links;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
 
 /**
@@ -19,8 +21,13 @@ final class Verdicts {
       case ENDED_TOKEN -> change.end(found.getEndedToken());
       case VALID_TOKEN -> {
         Withdrawal.Token token = found.getValidToken();
+        TokenRow row = change.guarded().token(token.getKey());
         if (!change.guarded().knows(token.getKey())) {
           change.suspend(token.getKey(), token.getGeneration());
+        } else if (token.getUnsubscribed() && row != null) {
+          long generation =
+              proven ? Math.max(row.getGeneration(), token.getGeneration()) : row.getGeneration();
+          change.putToken(token.getKey(), row.toBuilder().clearPush(), generation);
         } else if (proven) {
           change.carryOver(token.getKey(), token.getGeneration());
         }
@@ -46,6 +53,12 @@ final class Verdicts {
         || mayBeBarred(now, old)
         || (!now.getDisabled() && (old.getDisabled() || mayHaveEnded(now, old)))) {
       AccountRow.Builder locked = unlinked ? now.toBuilder().clearIdentity() : now.toBuilder();
+      if (change.guarded().find(found.getName()) == null
+          && old.hasIdentity()
+          && (proven || Links.holder(change, old.getIdentity()) == null)) {
+        // Otherwise its person would sign in as a newcomer.
+        locked.setIdentity(old.getIdentity());
+      }
       String why =
           old.getDisabled()
               ? "it is disabled in old data"
@@ -56,10 +69,15 @@ final class Verdicts {
               .clearPasswordHash()
               .setGeneration(Math.max(old.getGeneration(), now.getGeneration()) + 1)
               .setDisabled(true)
+              .setLeft(hasLeft(now) || hasLeft(old))
               .clearDeactivated()
               .setLock(
                   unlinked ? "locked and unlinked: old data lacks its link" : "locked: " + why));
     }
+  }
+
+  private static boolean hasLeft(AccountRow row) {
+    return row.getLeft() || row.getDeactivated();
   }
 
   /** Whether provisioning could enable an account that the operator may have disabled since. */

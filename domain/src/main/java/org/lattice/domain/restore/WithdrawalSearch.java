@@ -121,7 +121,13 @@ final class WithdrawalSearch {
           findAccount(name, row, related && shared.test(name), found::addWithdrawals);
           return true;
         });
-    rows.forEachKnownToken(key -> findToken(rows, key, shared, found));
+    rows.forEachKnownToken(
+        key -> {
+          // A restore whose epoch was never named has not run, and has ended nothing.
+          if (old.epoch() != 0 || !rows.wasEndedByRestore(key) || !backedUp.knows(key)) {
+            findToken(rows, key, shared, found);
+          }
+        });
     if (old.whole() && old.epoch() == epoch) {
       // Release 0.1.0 revoked a token by deleting it.
       backedUp.forEachKnownToken(
@@ -165,13 +171,21 @@ final class WithdrawalSearch {
     if (backedUp.hasEnded(key) || (token != null && rows.find(name) == null)) {
       return;
     }
+    TokenRow earlier = backedUp.token(key);
+    boolean unsubscribed =
+        token != null
+            && earlier != null
+            && earlier.hasPush()
+            && !earlier.getPush().equals(token.getPush());
     if (rows.hasEnded(key) || (rows.isLimited(key) && !backedUp.knows(key))) {
       found.addWithdrawalsBuilder().setEndedToken(key);
     } else if (token != null
         && shared.test(name)
-        && !(backedUp.knows(key) && token.getGeneration() == backedUp.get(name).getGeneration())) {
+        && (unsubscribed
+            || !backedUp.knows(key)
+            || token.getGeneration() != backedUp.get(name).getGeneration())) {
       var valid = Withdrawal.Token.newBuilder().setKey(key).setGeneration(token.getGeneration());
-      found.addWithdrawalsBuilder().setValidToken(valid);
+      found.addWithdrawalsBuilder().setValidToken(valid.setUnsubscribed(unsubscribed));
     }
   }
 }

@@ -17,6 +17,7 @@ import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.admin.AccountLog;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -239,7 +240,10 @@ public final class Withdrawals {
       Findings found, int taken, boolean awaited, AccountChange change, Ledger ledger) {
     List<Withdrawal> rest = found.getWithdrawalsList().subList(taken, found.getWithdrawalsCount());
     Coverage covered = Coverages.parse(change.read(Keys.COVERAGE.of()));
-    if (Coverages.covers(covered, found.getCoverage())) {
+    // The domain of that old data has gone on, so the restore that read it was given up.
+    long epoch = Coverages.epochOf(found.getLog());
+    boolean abandoned = epoch != 0 && epoch == Epochs.setup(ledger.store());
+    if (abandoned || Coverages.covers(covered, found.getCoverage())) {
       return rest.size();
     }
     // Once the domain has gone on, no old data is later than it.

@@ -92,6 +92,23 @@ class WithdrawalSearchTest {
   }
 
   @Test
+  void aSubscriptionThatHasEndedStaysSoAndItsTokenValid() {
+    ByteString key = Tokens.key("erin.secret");
+    TokenRow.Builder token = TokenRow.newBuilder();
+    token.getPushBuilder().setEndpoint("an endpoint");
+    restored.write(
+        erin(begun(2, 0), password("first", 0))
+            .put(key.toByteArray(), token.build().toByteArray()));
+
+    actOn(
+        erin(begun(2, 0), password("first", 0))
+            .put(key.toByteArray(), token.clearPush().build().toByteArray()),
+        BACKED_UP + 1);
+
+    assertThat(accounts.validAt(key, 0)).isEqualTo(token.build());
+  }
+
+  @Test
   void ofTheAccountsThatAreNewerThanTheBackupTheDisabledOnesAreLocked() {
     restored.write(begun(2, 0));
     Store.Batch old = erin(begun(2, 0), disabled(1));

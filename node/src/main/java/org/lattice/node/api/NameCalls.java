@@ -66,7 +66,7 @@ final class NameCalls {
 
   static CompletableFuture<Response> group(Call call) {
     String id = call.request().parameter("id");
-    return new Provisioning(call.domain(), false)
+    return new Provisioning(call.domain(), new Provisioning.Naming(false, null))
         .find(Resources.GROUPS, id)
         .thenApply(
             found -> found.orElseThrow(() -> HttpException.notFound("There is no such group.")))

@@ -22,12 +22,15 @@ record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
       List.of("password", "id", "meta", "schemas", "groups", "active", "members");
 
   static Edit whole(Kind kind, ObjectNode body) {
-    MemberChanges members = new MemberChanges();
-    if (kind == Kind.GROUP && body.hasNonNull("members")) {
-      members.replace(body.get("members"));
-    }
     ObjectNode json = ScimJson.object();
     body.forEachEntry((name, value) -> json.set(Kind.plain(name), value));
+    if (json.remove(kind.schema()) instanceof ObjectNode core) {
+      json.setAll(core);
+    }
+    MemberChanges members = new MemberChanges();
+    if (kind == Kind.GROUP && json.has("members")) {
+      members.replace(json.get("members"));
+    }
     return of(kind, json, members);
   }
 
@@ -80,7 +83,7 @@ record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
     return text(json, "externalId");
   }
 
-  String displayName() {
+  static String displayName(ObjectNode json) {
     JsonNode name = json.path("name");
     return Stream.of(
             text(json, "displayName"),
@@ -94,12 +97,12 @@ record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
 
   /** Besides the unique one. */
   List<Term> terms() {
+    Stream<Term> emails =
+        json.path("emails").valueStream().map(email -> new Term("emails", text(email, "value")));
     return Stream.concat(
-            Stream.of(new Term("externalId", externalId())),
-            json.path("emails")
-                .valueStream()
-                .map(email -> new Term("emails", text(email, "value"))))
-        .filter(term -> !term.value().isEmpty())
+            Stream.concat(Stream.of(new Term("externalId", externalId())), emails)
+                .filter(term -> !term.value().isEmpty()),
+            Stream.of(Term.UNNAMED).filter(_ -> displayName(json).isEmpty()))
         .toList();
   }
 }

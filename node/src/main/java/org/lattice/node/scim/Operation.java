@@ -75,6 +75,9 @@ record Operation(PatchOpType type, Path path, JsonNode value) {
   }
 
   void applyTo(ObjectNode resource) throws ScimException {
+    if (Manager.isAt(path) && (type != PatchOpType.REMOVE || !value.isArray())) {
+      Manager.removeFrom(resource); // There is only one, so adding replaces.
+    }
     boolean filtered = path.getElement(0).getValueFilter() != null;
     boolean empty = JsonUtils.isNullNodeOrEmptyArray(value);
     if (type == PatchOpType.REMOVE && value.isArray() && !filtered) {

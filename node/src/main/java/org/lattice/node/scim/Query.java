@@ -11,6 +11,7 @@ import com.unboundid.scim2.common.utils.FilterEvaluator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.lattice.domain.account.Resources.Term;
+import tools.jackson.databind.exc.JsonNodeException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A filter, and a term that all its matches have, so that it never reads every resource. */
@@ -19,14 +20,15 @@ record Query(Filter filter, Term term) {
   private static final Pattern AFTER_BRACKETS =
       Pattern.compile("(?i)(?<=\")]\\.(value eq \"(?:[^\"\\\\]++|\\\\.)*+\")");
 
-  private static final Pattern BARE_MEMBERS = Pattern.compile("(?i)(\" and members)( eq \")");
+  private static final Pattern BARE_REFERENCE =
+      Pattern.compile("(?i)((?:^|\" and )(?:members|(?:urn:\\S+:)?manager))( eq \")");
 
   private static final Pattern UNQUOTED = Pattern.compile("(?i)^(\\w+ eq )([^\\s\"]+)$");
 
   static Query parse(Kind kind, String text) throws ScimException {
     String quoted = UNQUOTED.matcher(Kind.plain(text)).replaceAll("$1\"$2\"");
     String standard = AFTER_BRACKETS.matcher(quoted).replaceAll(" and $1]");
-    Filter filter = Filter.fromString(BARE_MEMBERS.matcher(standard).replaceAll("$1.value$2"));
+    Filter filter = Filter.fromString(BARE_REFERENCE.matcher(standard).replaceAll("$1.value$2"));
     return terms(kind, filter)
         .findFirst()
         .map(term -> new Query(filter, term))
@@ -46,10 +48,19 @@ record Query(Filter filter, Term term) {
 
   /** The library ignores case, in which two people's external ids may differ. */
   boolean matches(ObjectNode resource) throws ScimException {
-    return FilterEvaluator.evaluate(filter, resource)
+    return evaluate(resource)
         && required(filter)
             .filter(part -> compares(part, "externalId"))
             .allMatch(part -> resource.path("externalId").equals(part.getComparisonValue()));
+  }
+
+  private boolean evaluate(ObjectNode resource) throws ScimException {
+    try {
+      return FilterEvaluator.evaluate(filter, Manager.underBothNames(resource));
+    } catch (JsonNodeException _) {
+      throw BadRequestException.invalidFilter(
+          "Compare one part of a complex attribute, such as emails.value.");
+    }
   }
 
   boolean needsMembers() {

@@ -11,6 +11,7 @@ import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources.Term;
 import org.lattice.domain.admin.Provisioning;
 import org.lattice.domain.admin.Provisioning.Resource;
+import org.lattice.domain.proto.LedgerProto.Identity;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.node.Secrets;
 import org.lattice.node.http.Request;
@@ -49,7 +50,7 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
 
   CompletableFuture<Response> delete(Request request) {
     String id = request.parameter("id");
-    return (kind == Kind.USER ? reads.provisioning().removeUser(id) : reads.groups().remove(id))
+    return (kind == Kind.USER ? removeUser(id) : reads.groups().remove(id))
         .thenApply(
             found -> {
               if (!found) {
@@ -58,6 +59,22 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
               AccessLog.record(request, "provisioning deleted " + kind.title + " " + id);
               return Response.empty(204);
             });
+  }
+
+  private CompletableFuture<Boolean> removeUser(String id) {
+    return reads
+        .provisioning()
+        .find(kind.rows, id)
+        .thenApply(found -> found.map(user -> user.row().getJson()).orElse("{}"))
+        .thenCompose(
+            json -> reads.worker().run(() -> Edit.text(ScimJson.parse(json), "externalId")))
+        .thenCompose(subject -> reads.provisioning().removeUser(id, stored(subject)));
+  }
+
+  private @Nullable Identity stored(String externalId) {
+    return issuer != null && Links.isSubject(externalId)
+        ? Links.identity(issuer, externalId)
+        : null;
   }
 
   /** {@code user} is null for a group. */
@@ -87,6 +104,7 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
       throws ScimException {
     ObjectNode stored = ScimJson.parse(next.getJson());
     String earlierId = Edit.text(stored, "externalId");
+    boolean wasNamed = kind == Kind.USER && !Edit.displayName(stored).isEmpty();
     ObjectNode body = ScimJson.parse(request.text());
     Edit edit =
         request.method().equals("PATCH")
@@ -98,15 +116,18 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
             next.setJson(edit.json().toString()).build(),
             new Term(kind.unique, Edit.text(edit.json(), kind.unique)),
             edit.terms());
-    return new Plan(draft, kind == Kind.USER ? user(edit, earlierId) : null, edit.members());
+    return new Plan(
+        draft, kind == Kind.USER ? user(edit, earlierId, wasNamed) : null, edit.members());
   }
 
   /** An externalId that comes again must not bring back a link that the operator has ended. */
-  private Provisioning.User user(Edit edit, String earlierId) {
+  private Provisioning.User user(Edit edit, String earlierId, boolean wasNamed) {
+    String name = Edit.displayName(edit.json());
     String id = edit.externalId();
     return new Provisioning.User(
-        edit.displayName(),
+        name.isEmpty() && !wasNamed ? null : name,
         issuer == null || id.isEmpty() || id.equals(earlierId) ? null : Links.identity(issuer, id),
+        stored(earlierId),
         edit.active());
   }
 

@@ -46,12 +46,16 @@ public final class ScimApi {
     ScimApi api = new ScimApi(router, guard, worker);
 
     String issuer = config.signOn() == null ? null : config.signOn().registration().issuer();
+    var naming =
+        new Provisioning.Naming(
+            config.scim().adopts(),
+            config.signOn() == null ? null : config.signOn().newcomers().domains());
     String base = config.self().url() + ROOT;
     for (Kind kind : Kind.values()) {
       Function<Request, ResourceReads> reads =
           request -> {
             DomainAccess access = domain.forCaller(request::requireAwaited);
-            var provisioning = new Provisioning(access, config.scim().adopts());
+            var provisioning = new Provisioning(access, naming);
             return new ResourceReads(kind, provisioning, new Groups(access), worker, base);
           };
       Function<Request, ResourceWrites> writes =

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.lattice.domain.account.Doubts;
 import org.lattice.node.BackupFile;
+import org.lattice.node.NodeData;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
@@ -73,6 +74,35 @@ class RestoredAccessTest {
     assertThat(signIn("the password from before")).isEqualTo(401);
     assertThat(signIn("the password from after")).isBetween(200, 299);
     alice.call("POST " + PAD + "/messages", "{'text':'news'}").ok();
+  }
+
+  @Test
+  void aRestoreThatIsGivenUpEndsNoToken() throws Exception {
+    byte[] backup = backup();
+    Program reader = reader();
+    LocalNode first = domain.nodes().getFirst();
+    putEverythingOnDisk(first);
+    first.process().kill();
+    var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), true);
+
+    var _ = NodeData.setAside(first.config());
+    first.process().start();
+    first.awaitReady();
+
+    reader.steadily("GET " + PAD, "").ok();
+  }
+
+  @Test
+  void norDoesOneThatIsRepeatedToKeepTokens() throws Exception {
+    Program reader = reader();
+    byte[] backup = backup();
+    LocalNode first = domain.nodes().getFirst();
+    first.process().kill();
+    var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), false);
+
+    restore(backup);
+
+    reader.steadily("GET " + PAD, "").ok();
   }
 
   @Test
@@ -536,6 +566,11 @@ class RestoredAccessTest {
     restore(backup);
 
     assertThat(signIn("the password in the list")).isBetween(200, 299);
+  }
+
+  private Program reader() throws Exception {
+    return alice.bearing(
+        alice.call("POST tokens", "{'label':'page','access':'read'}").ok().at("/token"));
   }
 
   private List<String> doubts() throws IOException {

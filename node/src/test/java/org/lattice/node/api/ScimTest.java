@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -201,6 +203,109 @@ class ScimTest {
   }
 
   @Test
+  void aGuestGetsNeitherAMembersAccountNorItsAddress() throws Exception {
+    var _ = Program.signUp(campus.domain, "gil");
+    for (String name : List.of("gil", "nobody")) {
+      String guest = "{'userName':'%s@b.test','externalId':'guest'}".formatted(name);
+      assertThat(campus.scim(ADOPTING, "POST Users", guest).status()).isEqualTo(400);
+    }
+    link("gil", "guest");
+    scim("POST Users", "{'userName':'gil@b.test','externalId':'guest'}").ok();
+  }
+
+  @Test
+  void aDeactivationFollowsALinkThatHasMoved() throws Exception {
+    Program hal = Program.signUp(campus.domain, "hal");
+    var _ = Program.signUp(campus.domain, "hal3");
+    String user = "Users/" + provision(campus, "hal2");
+    link("hal2", null);
+    link("hal", "hal2");
+
+    setActive(user, false);
+    assertThat(hal.call("GET tokens").status()).isEqualTo(401);
+    setActive(user, true);
+    campus.signOn("hal2", "").ok();
+    scim("DELETE " + user, "").ok();
+    assertThat(campus.signOn("hal2", "").status()).isEqualTo(403);
+
+    link("hal", null);
+    assertThatThrownBy(() -> link("hal3", "hal2")).hasMessageContaining("deactivated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endingASuspensionLetsNoLeaverIn(boolean leftFirst) throws Exception {
+    String name = "leaver" + USERS.incrementAndGet();
+    String user = "Users/" + provision(campus, name);
+    setActive(user, !leftFirst);
+    campus.domain.admin().disable(name);
+    if (!leftFirst) {
+      setActive(user, false);
+    }
+
+    for (int tries = 0; tries < 2; tries++) {
+      assertThatThrownBy(() -> campus.domain.admin().enable(name))
+          .hasMessageContaining("deactivated");
+      assertThat(campus.signOn(name, "").status()).isEqualTo(403);
+    }
+    setActive(user, true);
+    campus.signOn(name, "").ok();
+  }
+
+  @Test
+  void theProviderNamesWhomTheDirectoryDoesNot() throws Exception {
+    String user = "Users/" + provision(campus, "nora");
+    for (String name : List.of("Nora Ito", "Nora Roy")) {
+      var visit = campus.new Visit();
+      visit.finish(visit.claims("nora", "").claim("name", name)).ok();
+      setActive(user, true);
+      assertThat(account("nora").displayName()).isEqualTo(name);
+    }
+    patch(user, "{'op':'add','path':'displayName','value':'Dr Roy'}").ok();
+    var visit = campus.new Visit();
+    visit.finish(visit.claims("nora", "").claim("name", "Nora")).ok();
+    assertThat(account("nora").displayName()).isEqualTo("Dr Roy");
+    patch(user, "{'op':'remove','path':'displayName'}").ok();
+    assertThat(account("nora").displayName()).isNull();
+  }
+
+  @Test
+  void aManagerIsFoundInEveryFormAndTheNextReplacesThem() throws Exception {
+    String id = provision(campus, "otto");
+    String query = "id eq '" + id + "' and %s eq 'boss%d'";
+    List<String> names = List.of("manager", ENTERPRISE + ":manager");
+    int boss = 0;
+    for (String path : names) {
+      for (String form : List.of("[{'value':'@'}]", "[{'value':'@'}]", "{'value':'@'}", "'@'")) {
+        String value = form.replace("@", "boss" + ++boss);
+        patch("Users/" + id, "{'op':'Add','path':'%s','value':%s}".formatted(path, value)).ok();
+        for (String name : names) {
+          assertThat(found("Users", query.formatted(name, boss))).containsExactly(id);
+          assertThat(found("Users", query.formatted(name + ".value", boss))).containsExactly(id);
+          assertThat(found("Users", query.formatted(name, boss - 1))).isEmpty();
+        }
+      }
+    }
+    patch("Users/" + id, "{'op':'add','path':'name.givenName','value':'Otto'}").ok();
+    assertThat(scim("GET Users?filter=id+eq+%22" + id + "%22+and+name+eq+%22x%22", "").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aPutMayNameTheCoreSchema() throws Exception {
+    String core = "urn:ietf:params:scim:schemas:core:2.0:";
+    String id = provision(campus, "pia");
+    String group = "Groups/" + scim("POST Groups", "{'displayName':'Pias'}").ok().at("/id");
+    for (String none : List.of("'members':null", "'" + core + "Group:members':[]")) {
+      patch(group, "{'op':'add','path':'members','value':[{'value':'" + id + "'}]}").ok();
+      scim("PUT " + group, "{'displayName':'Pias'," + none + "}").ok();
+      assertThat(members(group)).isEmpty();
+    }
+    scim("PUT Users/" + id, "{'userName':'pia','" + core + "User':{'active':false}}").ok();
+    assertThat(account("pia").disabled()).isTrue();
+  }
+
+  @Test
   void membersChangeInEveryDocumentedForm() throws Exception {
     String x = provision(campus, "x");
     String y = provision(campus, "y");
@@ -315,6 +420,14 @@ class ScimTest {
       assertThat(own.signOn("gone", "").status()).isEqualTo(403);
       assertThat(own.scim(0, "GET Users", "").ok().all("id")).containsExactly(paused);
     }
+  }
+
+  private static void setActive(String user, boolean active) throws Exception {
+    patch(user, "{'op':'replace','path':'active','value':" + active + "}").ok();
+  }
+
+  private static void link(String name, @Nullable String subject) throws IOException {
+    campus.domain.admin().link(List.of(new Admin.Link(name, subject)), false);
   }
 
   /** Their subject is their name. */

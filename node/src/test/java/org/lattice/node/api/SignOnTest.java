@@ -268,11 +268,14 @@ class SignOnTest {
       byte[] backup = own.backup();
       link(own, "zed", null);
       link(own, "amy", "moved");
+      own.signOn("newer", "mal@a.test").ok();
+      own.domain.admin().disable("mal");
 
       own.restore(backup);
 
       assertThat(zed.call("GET tokens").status()).isEqualTo(401);
       refused(own.signOn("replaced", "amy@a.test"), "not linked to you");
+      refused(own.signOn("newer", "renamed@a.test"), "disabled");
       assertThat(own.signOn("moved", "zed@a.test").at("/address")).isEqualTo("amy@a.test");
       own.signOn("stays", "max@a.test").ok();
     }
