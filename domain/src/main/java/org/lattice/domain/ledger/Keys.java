@@ -108,6 +108,8 @@ public enum Keys {
   FILE_CHUNK('|', Owner.CONVERSATION),
   /** Address or other domain: the bytes of the files that it has made this shard store. */
   FILE_USE('_', Owner.EACH),
+  /** No parts: the last conversation whose history was read for files, or nothing once all were. */
+  FILE_STOCKTAKING(';', Owner.EACH),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */
@@ -177,6 +179,10 @@ public enum Keys {
   AUDIENCE('X', Owner.HOME),
   /** Hosted conversation that a recovery is cutting: the Command that continues it. */
   SEAM('u', Owner.CONVERSATION),
+  /** Hosted conversation, and two versions between which a block lacks a signature: nothing. */
+  HOLE('`', Owner.CONVERSATION),
+  /** Hosted conversation, last version, the one before the first: one of the {@link Patches}. */
+  PATCH('"', Owner.CONVERSATION),
   /** Stopped conversation: nothing. */
   STOPPED('x', Owner.CONVERSATION),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */

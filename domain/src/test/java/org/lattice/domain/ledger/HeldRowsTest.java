@@ -51,6 +51,7 @@ class HeldRowsTest {
           Keys.ACCOUNT,
           Keys.EPOCH,
           Keys.FILE_USE,
+          Keys.FILE_STOCKTAKING,
           Keys.PUSH_KEY,
           Keys.PEER,
           Keys.WITHDRAWING,
