@@ -12,22 +12,44 @@ import org.junit.jupiter.api.Test;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.AccountLists;
+import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 
-/** Pat is not exempt, and keeps inviting Bob, who never writes. */
+/** Pat has signed in, is not exempt, and keeps inviting Bob, who never writes. */
 class InvitationLimitTest extends CallStory {
   private static final String TOKEN = "pat.a-secret-that-is-long-enough";
   private static final String REFUSED = "too_many_invitations";
 
   private final List<SimulatedNode> nodes = federation.domain(A).nodes();
 
+  private String token = TOKEN;
+
   @BeforeEach
   void enrol() {
     var pat = new AccountLists.NewAccount("pat", null, TOKEN);
     var _ = federation.domain(A).call(domain -> new Accounts(domain).lists().put(List.of(pat)));
+    token =
+        federation
+            .domain(A)
+            .call(
+                domain -> {
+                  AccountTokens tokens = new Accounts(domain).tokens();
+                  return tokens
+                      .authenticate(TOKEN)
+                      .thenCompose(
+                          account -> tokens.issue(account.orElseThrow(), AccountTokens.SIGN_IN));
+                });
     federation.runFor(ofSeconds(1));
+  }
+
+  @Test
+  void aProgramWithTheOperatorsTokenIsNotLimited() {
+    token = TOKEN;
+    for (int n = 0; n <= MOST_FOR_ONE; n++) {
+      assertThat(answer(invite(n))).isEqualTo("ok");
+    }
   }
 
   @Test
@@ -58,7 +80,7 @@ class InvitationLimitTest extends CallStory {
   /** The number chooses the node, and is the key. */
   private CompletableFuture<Outcome> invite(int number) {
     SimulatedNode node = nodes.get(number % nodes.size());
-    var caller = new Write.Caller("pat@a.test", TOKEN, "key " + number, 60_000);
+    var caller = new Write.Caller("pat@a.test", token, "key " + number, 60_000);
     return new Write(node.domain(), node.process(), caller)
         .create(A + "/spam" + number, List.of(new Op.SetParticipant(BOB, Role.EDITOR)));
   }

@@ -13,6 +13,9 @@ import org.lattice.domain.ledger.Stored;
  * store signs nobody in.
  */
 public final class Tokens {
+  /** The label of those that came from a password or a provider. */
+  public static final String SIGN_IN = "sign-in";
+
   private static final int ID_BYTES = 8;
 
   private Tokens() {}

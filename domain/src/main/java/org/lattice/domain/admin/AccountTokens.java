@@ -28,8 +28,7 @@ import org.lattice.domain.shard.ShardMap;
 
 /** Issues, checks and ends the tokens of {@link Accounts}. */
 public final class AccountTokens {
-  /** The label of the tokens that came from a password or a provider. */
-  public static final String SIGN_IN = "sign-in";
+  public static final String SIGN_IN = Tokens.SIGN_IN;
 
   /** Past this many, signing in ends the account's oldest sign-in. */
   private static final int MOST_SIGN_INS = 200;

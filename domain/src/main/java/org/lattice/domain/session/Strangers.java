@@ -1,5 +1,6 @@
 package org.lattice.domain.session;
 
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,9 +14,12 @@ import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.InvitationCounts;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.PeopleProto.Inviting;
 import org.lattice.domain.split.SharedInvitations;
 import org.lattice.platform.Loop;
@@ -65,14 +69,25 @@ public final class Strangers {
   }
 
   /** Cheap for a keystroke. */
-  boolean limits(Delta delta) {
+  boolean limits(Delta delta, ByteString tokenKey) {
     for (Op op : delta.ops()) {
       if (invitationIn(op, delta) != null) {
         return ledger.format() >= AccountRows.FORMAT_WITH_PEOPLE
-            && !new AccountRows(ledger.store()).at(delta.writer().author()).getExempt();
+            && !isExempt(delta.writer().author(), tokenKey);
       }
     }
     return false;
+  }
+
+  /** An operator who issues a token answers for the program that bears it. */
+  private boolean isExempt(String address, ByteString tokenKey) {
+    AccountRows rows = new AccountRows(ledger.store());
+    AccountRow account = rows.at(address);
+    TokenRow token = rows.token(tokenKey);
+    return account.getExempt()
+        || (account.getTokensMade() == 0
+            && token != null
+            && !token.getLabel().equals(Tokens.SIGN_IN));
   }
 
   /** A change of role counts too: by the time that it is ordered, the guest may have gone. */

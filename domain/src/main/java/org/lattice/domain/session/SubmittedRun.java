@@ -430,7 +430,7 @@ final class SubmittedRun {
       if (delta.number() > known + WINDOW_DELTAS || bytes > WINDOW_BYTES) {
         break;
       }
-      if (quotas.strangers.limits(delta) && !mayInvite(delta, document)) {
+      if (quotas.strangers.limits(delta, session.tokenKey()) && !mayInvite(delta, document)) {
         break;
       }
       send(delta, document);
@@ -463,7 +463,8 @@ final class SubmittedRun {
           Hold.newBuilder()
               .setDelta(delta.bytes())
               // Another node may refuse an invitation, unless the log has it first.
-              .setCommitFirst(session.isProgram() || quotas.strangers.limits(delta))
+              .setCommitFirst(
+                  session.isProgram() || quotas.strangers.limits(delta, session.tokenKey()))
               .setSeenVersion(seenVersion(document))
               .setSeenNumber(document.lastNumber(writer))
               .setTimeMs(parts.loop().wallMillis()));

@@ -7,6 +7,7 @@ import static org.lattice.domain.budget.InvitationCounts.MOST_IN_ALL;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Attributes;
 import org.lattice.document.Op;
@@ -16,13 +17,19 @@ import org.lattice.domain.program.Change;
 import org.lattice.node.api.Program.Answer;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
-/** Alice's domain has three shards. She has invited Bob once, and he has not written yet. */
+/** Alice's domain has three shards. She shares a conversation with Bob, who has not written yet. */
 class InvitingStrangersTest extends ApiFixture {
   private static final String CODE = "too_many_invitations";
 
   @BeforeAll
   static void split() throws Exception {
     splitTwice(a);
+  }
+
+  @BeforeEach
+  void makeTokensOfTheirOwn() throws Exception {
+    alice = alice.bearing(alice.steadily("POST tokens", "{'label':'own'}").ok().at("/token"));
+    bob = bob.bearing(bob.steadily("POST tokens", "{'label':'own'}").ok().at("/token"));
   }
 
   @Test
@@ -97,7 +104,7 @@ class InvitingStrangersTest extends ApiFixture {
   }
 
   private void useUpInvitationsToBob() throws Exception {
-    for (int i = 1; i < MOST_FOR_ONE; i++) {
+    for (int i = 0; i < MOST_FOR_ONE; i++) {
       create(Integer.toString(i)).ok();
     }
   }
