@@ -22,11 +22,22 @@ public record Activity(int unread, long latest) {
         latest = message.info.id();
       }
       if (items.newest() > readVersion
-          && hasNewText(items, conversation.writers, reader, readVersion)) {
+          && hasNewText(items, conversation.writers, reader, readVersion, false)) {
         unread++;
       }
     }
     return new Activity(unread, latest);
+  }
+
+  /** Whether others have typed after a version, also if that has been deleted since. */
+  public static boolean othersTyped(Conversation conversation, String reader, long after) {
+    for (Message message : conversation.inOrder()) {
+      if (message.items.newest() > after
+          && hasNewText(message.items, conversation.writers, reader, after, true)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Replying inline adds an anchor, and styling a line may add its marker. Neither is typing. */
@@ -35,11 +46,12 @@ public record Activity(int unread, long latest) {
     return item == '\uFFFC' ? Attachment.of(leaf.attributes(i)) != null : item >= 0 && item != '\n';
   }
 
-  private static boolean hasNewText(ItemTree items, Writers writers, String reader, long after) {
+  private static boolean hasNewText(
+      ItemTree items, Writers writers, String reader, long after, boolean orDeleted) {
     for (Leaf leaf : items.leaves()) {
       for (int i = 0; leaf.newest > after && i < leaf.size; i++) {
         if (leaf.version(i) > after
-            && isText(leaf, i)
+            && (isText(leaf, i) || (orDeleted && leaf.item(i) < 0))
             && !writers.author(leaf.writer(i)).equals(reader)) {
           return true;
         }

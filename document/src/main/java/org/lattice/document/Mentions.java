@@ -1,10 +1,16 @@
 package org.lattice.document;
 
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Text that calls for someone's attention. See journal/mentions.md. */
 public final class Mentions {
@@ -69,25 +75,80 @@ public final class Mentions {
     return document.totals.attributeWeight() != 0;
   }
 
+  /** Whether a delta puts one into a message, be it silent or a copy. */
+  public static boolean inserts(List<Op> ops, long message, String whom) {
+    return stepsIn(ops, message)
+        .anyMatch(step -> step instanceof Step.Insert && whom.equals(attributesOf(step).get(KEY)));
+  }
+
+  /** Whether a delta undoes a deletion in a message. */
+  public static boolean restores(List<Op> ops, long message) {
+    return stepsIn(ops, message)
+        .anyMatch(step -> step instanceof Step.Format && attributesOf(step).get(RESTORED) != null);
+  }
+
   /**
-   * The visible position of a message's first mention of someone, among the text that was inserted
-   * at a version or later. -1 if there is none.
+   * A message's mentions of someone, among the text that was inserted after a version: by the
+   * version that inserted it, the visible position of the first.
    */
-  public static int find(Conversation document, long message, String whom, long sinceVersion) {
-    Message found = document.find(message);
+  public static NavigableMap<Long, Integer> find(
+      Conversation document, long message, String whom, long after) {
+    NavigableMap<Long, Integer> found = new TreeMap<>();
     int before = 0;
-    for (Leaf leaf : found == null ? List.<Leaf>of() : found.items.leaves()) {
-      for (int i = 0; leaf.hasAttributes() && leaf.newest >= sinceVersion && i < leaf.size; i++) {
+    for (Leaf leaf : leaves(document, message)) {
+      for (int i = 0; leaf.hasAttributes() && leaf.newest > after && i < leaf.size; i++) {
         if (leaf.item(i) >= 0
-            && leaf.version(i) >= sinceVersion
+            && leaf.version(i) > after
             && !leaf.attributes(i).isEmpty()
-            && whom.equals(leaf.attributes(i).get(KEY))) {
-          return before + leaf.liveBefore(i);
+            && whom.equals(leaf.attributes(i).get(KEY))
+            && !found.containsKey((long) leaf.version(i))) {
+          found.put((long) leaf.version(i), before + leaf.liveBefore(i));
         }
       }
       before += leaf.live;
     }
-    return -1;
+    return found;
+  }
+
+  /** The messages with visible text, into which some was inserted after a version. */
+  public static List<Long> messagesAfter(Conversation document, long version) {
+    List<Long> ids = new ArrayList<>();
+    for (Message message : document.inOrder()) {
+      if (message.items.live() > 0 && message.items.newest() > version) {
+        ids.add(message.info.id());
+      }
+    }
+    return ids;
+  }
+
+  /** For each version that inserted text into a message, those that deleted some of it. */
+  public static SetMultimap<Long, Long> deletions(Conversation document, long message) {
+    SetMultimap<Long, Long> deletions = TreeMultimap.create();
+    for (Leaf leaf : leaves(document, message)) {
+      for (int i = 0; i < leaf.size; i++) {
+        if (leaf.item(i) < 0
+            && (i == 0
+                || leaf.item(i) != leaf.item(i - 1)
+                || leaf.version(i) != leaf.version(i - 1))) {
+          deletions.put((long) leaf.version(i), (long) ~leaf.item(i));
+        }
+      }
+    }
+    return deletions;
+  }
+
+  private static Iterable<Leaf> leaves(Conversation document, long message) {
+    Message found = document.find(message);
+    return found == null ? List.of() : found.items.leaves();
+  }
+
+  private static Stream<Step> stepsIn(List<Op> ops, long message) {
+    return ops.stream()
+        .flatMap(
+            op ->
+                op instanceof Op.Edit edit && edit.message() == message
+                    ? edit.steps().stream()
+                    : Stream.empty());
   }
 
   static Attributes attributesOf(Step step) {

@@ -90,6 +90,43 @@ class MentionsTest extends ShardStory {
   }
 
   @Test
+  void noNumberOfDeletedMentionsHidesOneThatIsLeft() {
+    mention(federation.user(CAROL).open(id), BOB);
+    converge();
+    for (int i = 0; i < 70; i++) {
+      mention(alice, BOB);
+      alice.edit(edit -> edit.delete(FIRST_MESSAGE, 5, 4));
+      awaitSaved(alice);
+    }
+    assertThat(mentionOf(BOB).by()).isEqualTo(CAROL);
+  }
+
+  @Test
+  void aSilentCopyKeepsAMentionThatItReplacesAndRevivesNone() {
+    Attributes silent = Mentions.silenced(Attributes.of(Mentions.KEY, BOB));
+    mention(alice, BOB);
+    rewrite(silent);
+    rewrite(silent);
+    assertThat(mentionOf(BOB).version()).isEqualTo(2);
+
+    rewrite(Attributes.NONE);
+    rewrite(silent);
+    assertThat(list(BOB, MENTIONED)).isEmpty();
+  }
+
+  @Test
+  void whatHasEndedAnArchivingIsNotUndoneByDeletingOrMuting() {
+    choose(BOB, new Choices(null, true, null, null));
+    type(alice, "news");
+    assertThat(list(BOB, INBOX)).hasSize(1);
+
+    alice.edit(edit -> edit.delete(FIRST_MESSAGE, 1, 4));
+    assertThat(list(BOB, INBOX)).hasSize(1);
+    choose(BOB, new Choices(true, null, null, null));
+    assertThat(list(BOB, INBOX)).hasSize(1);
+  }
+
+  @Test
   void aMentionIsNotGatheredWithUnwatchedTyping() {
     for (int round = 0; round < 5; round++) {
       type(alice, "typing ");
@@ -178,6 +215,12 @@ class MentionsTest extends ShardStory {
     int end = open.document().length(FIRST_MESSAGE);
     open.edit(edit -> edit.insert(FIRST_MESSAGE, end, "@you", Attributes.of(Mentions.KEY, whom)));
     open.endDelta();
+  }
+
+  private void rewrite(Attributes attributes) {
+    alice.edit(
+        edit -> edit.delete(FIRST_MESSAGE, 1, 4).insert(FIRST_MESSAGE, 1, "@you", attributes));
+    alice.endDelta();
   }
 
   private Mention mentionOf(String reader) {

@@ -29,15 +29,25 @@ public record Attention(
     Mention mention = last(ledger, document, address, chosen.getMuted(), readVersion);
     long added = MentionRows.addedAgain(ledger.store(), address, document.id());
     boolean addedAgain = added > readVersion && added <= document.version();
-    long through = chosen.getArchivedVersion();
-    boolean archived =
-        through > 0
-            && ReadMarks.isOfHistory(ledger, document, through, chosen.getArchivedHash())
-            && last(ledger, document, address, chosen.getMuted(), through) == null
-            && !(addedAgain && added > through)
-            && (chosen.getMuted() || Activity.of(document, address, through).unread() == 0);
+    boolean archived = isArchived(ledger, document, address, chosen);
     return new Attention(
         mention, chosen.getMuted(), archived, chosen.getMarkedUnread(), addedAgain);
+  }
+
+  /** What has ended an archiving counts also once it is read or deleted. */
+  static boolean isArchived(
+      Ledger ledger, Conversation document, String address, ChoicesRow chosen) {
+    long through = chosen.getArchivedVersion();
+    if (through == 0
+        || !ReadMarks.isOfHistory(ledger, document, through, chosen.getArchivedHash())) {
+      return false;
+    }
+    long added = MentionRows.addedAgain(ledger.store(), address, document.id());
+    return (added <= through || added > document.version())
+        && !Mention.wasMade(ledger, document, address, address, through)
+        && (chosen.getMuted()
+            || !(Activity.othersTyped(document, address, through)
+                || Mention.wasMade(ledger, document, Mentions.EVERYONE, address, through)));
   }
 
   private static @Nullable Mention last(

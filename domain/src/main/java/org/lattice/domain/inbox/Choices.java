@@ -1,6 +1,7 @@
 package org.lattice.domain.inbox;
 
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -21,19 +22,21 @@ public record Choices(
     @Nullable Boolean markedUnread,
     @Nullable Long version) {
 
-  public static final Choices READ = new Choices(null, null, false, null);
-
   static ChoicesRow stored(Store store, String address, String conversation) {
     byte[] row = store.get(Keys.CHOICES.of(address, conversation));
     return row == null ? ChoicesRow.getDefaultInstance() : Stored.parse(ChoicesRow.parser(), row);
   }
 
   /** Null if nothing would change. It has no effect if another change gets in first. */
-  public @Nullable Command command(Ledger ledger, String address, ConversationCopy copy) {
+  public @Nullable Command command(Ledger ledger, String address, Conversation document) {
+    ConversationCopy copy = ledger.conversation(document.id());
     ChoicesRow old = stored(ledger.store(), address, copy.id());
     ChoicesRow.Builder next = old.toBuilder();
     if (muted != null) {
       next.setMuted(muted);
+      if (!Attention.isArchived(ledger, document, address, old)) {
+        next.clearArchivedVersion().clearArchivedHash(); // Muting would bring it back.
+      }
     }
     if (archived != null && archived) {
       long through = version == null ? copy.version() : Math.min(version, copy.version());
@@ -47,10 +50,21 @@ public record Choices(
     if (next.getMarkedUnread() || (archived != null && !archived)) {
       next.clearArchivedVersion().clearArchivedHash();
     }
-    byte[] key = Keys.CHOICES.of(address, copy.id());
-    return next.build().equals(old)
+    return change(address, copy.id(), old, next.build());
+  }
+
+  /** Ends a mark as unread. Null if there is none. */
+  public static @Nullable Command read(Store store, String address, String conversation) {
+    ChoicesRow old = stored(store, address, conversation);
+    return change(address, conversation, old, old.toBuilder().clearMarkedUnread().build());
+  }
+
+  private static @Nullable Command change(
+      String address, String conversation, ChoicesRow old, ChoicesRow next) {
+    byte[] key = Keys.CHOICES.of(address, conversation);
+    return next.equals(old)
         ? null
-        : Stored.write(row(key, next.build())).toBuilder().addExpected(row(key, old)).build();
+        : Stored.write(row(key, next)).toBuilder().addExpected(row(key, old)).build();
   }
 
   private static Row row(byte[] key, ChoicesRow value) {

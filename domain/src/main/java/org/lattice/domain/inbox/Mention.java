@@ -1,5 +1,10 @@
 package org.lattice.domain.inbox;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
@@ -16,35 +21,70 @@ import org.lattice.domain.proto.AttentionProto.MentionRow;
 public record Mention(
     String by, long message, long version, long timeMillis, boolean everyone, String snippet) {
 
-  /** A search for one that is left ends after messages of this many items. */
-  private static final int MOST_ITEMS = 1 << 20;
-
   /** The last of {@code whom} after the read version, by someone other than the reader. */
   public static @Nullable Mention last(
       Ledger ledger, Conversation document, String whom, String reader, long readVersion) {
-    long items = 0;
-    for (MentionRow row : MentionRows.after(ledger.store(), whom, document.id(), readVersion)) {
-      long message = row.getMessage();
-      if (row.getAuthor().equals(reader)
-          || !ReadMarks.isOfHistory(ledger, document, row.getVersion(), row.getHash())) {
+    List<MentionRow> rows = MentionRows.after(ledger.store(), whom, document.id(), readVersion);
+    Mention found = firstPresent(ledger, document, reader, rows);
+    return found != null || rows.size() < MentionRows.MOST_READ
+        ? found
+        : firstPresent(ledger, document, reader, rowsOfText(ledger, document, whom, readVersion));
+  }
+
+  /** Whether there was such a one, be it deleted since. */
+  static boolean wasMade(
+      Ledger ledger, Conversation document, String whom, String reader, long after) {
+    return after < document.version()
+        && MentionRows.after(ledger.store(), whom, document.id(), after).stream()
+            .anyMatch(row -> counts(ledger, document, reader, row));
+  }
+
+  /** Newest first. No number of deleted mentions hides these. */
+  private static List<MentionRow> rowsOfText(
+      Ledger ledger, Conversation document, String whom, long after) {
+    List<MentionRow> rows = new ArrayList<>();
+    for (long message : Mentions.messagesAfter(document, after)) {
+      for (long version : Mentions.find(document, message, whom, after).keySet()) {
+        MentionRow row = MentionRows.at(ledger.store(), whom, document.id(), version, message);
+        if (row != null) {
+          rows.add(row);
+        }
+      }
+    }
+    rows.sort(Comparator.comparingLong(MentionRow::getVersion).reversed());
+    return rows;
+  }
+
+  private static @Nullable Mention firstPresent(
+      Ledger ledger, Conversation document, String reader, List<MentionRow> rows) {
+    Map<Long, MentionsInText> texts = new HashMap<>();
+    for (MentionRow row : rows) {
+      if (!counts(ledger, document, reader, row)) {
         continue;
       }
-      int at = Mentions.find(document, message, whom, row.getInserted() ? row.getVersion() : 0);
+      long message = row.getMessage();
+      int at =
+          texts
+              .computeIfAbsent(
+                  message, _ -> new MentionsInText(ledger, document, message, row.getWhom()))
+              .position(row);
       if (at >= 0) {
         return new Mention(
             row.getAuthor(),
             message,
             row.getVersion(),
             row.getTimeMs(),
-            whom.equals(Mentions.EVERYONE),
+            row.getWhom().equals(Mentions.EVERYONE),
             snippet(document, message, at));
-      }
-      items += document.length(message) + (long) document.deletedCount(message);
-      if (items > MOST_ITEMS) {
-        break;
       }
     }
     return null;
+  }
+
+  private static boolean counts(
+      Ledger ledger, Conversation document, String reader, MentionRow row) {
+    return !row.getAuthor().equals(reader)
+        && ReadMarks.isOfHistory(ledger, document, row.getVersion(), row.getHash());
   }
 
   private static String snippet(Conversation document, long message, int position) {

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Mentions;
 import org.lattice.document.Op;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
@@ -17,7 +18,7 @@ import org.lattice.protocol.Version;
  */
 public final class MentionRows {
   /** So a flood of mentions that were deleted again costs an inbox little. */
-  private static final int MOST_READ = 64;
+  public static final int MOST_READ = 64;
 
   private MentionRows() {}
 
@@ -69,6 +70,12 @@ public final class MentionRows {
         Keys.MENTION.of(whom, conversation, countedDown(version)),
         (_, row) -> rows.add(Stored.parse(MentionRow.parser(), row)) && rows.size() < MOST_READ);
     return rows;
+  }
+
+  public static @Nullable MentionRow at(
+      Store store, String whom, String conversation, long version, long message) {
+    byte[] row = store.get(Keys.MENTION.of(whom, conversation, countedDown(version), message));
+    return row == null ? null : Stored.parse(MentionRow.parser(), row);
   }
 
   /** The version that last brought back someone who had left or been removed, or 0. */

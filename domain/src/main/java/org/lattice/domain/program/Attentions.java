@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Choices;
@@ -13,6 +14,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
 
 /** What one account has read of a conversation, and has chosen for it. */
 public final class Attentions {
@@ -55,7 +57,8 @@ public final class Attentions {
   CompletableFuture<Void> markRead(long version) {
     return check(version)
         .thenCompose(_ -> write((ledger, copy) -> ReadMarks.raise(ledger, address, copy, version)))
-        .thenCompose(_ -> write(Choices.READ));
+        .thenCompose(
+            _ -> write((ledger, _) -> Choices.read(ledger.store(), address, conversation)));
   }
 
   private CompletableFuture<Long> check(long version) {
@@ -73,22 +76,38 @@ public final class Attentions {
   }
 
   private CompletableFuture<Void> write(Choices choices) {
-    return write((ledger, copy) -> choices.command(ledger, address, copy));
+    return domain.call(
+        services ->
+            new Reads(domain, address)
+                .start(
+                    conversation,
+                    document ->
+                        attempt(
+                            services,
+                            choices.command(services.ledger(), address, document),
+                            () -> write(choices))));
   }
 
-  /** If another write got in first, this node has applied it by the time that it hears so. */
   private CompletableFuture<Void> write(
       BiFunction<Ledger, ConversationCopy, @Nullable Command> change) {
     return domain.call(
         services -> {
           Ledger ledger = services.ledger();
-          Command command = change.apply(ledger, ledger.conversation(conversation));
-          return command == null
-              ? completedFuture(null)
-              : services
-                  .leadership()
-                  .attempt(command)
-                  .thenCompose(written -> written ? completedFuture(null) : write(change));
+          return attempt(
+              services,
+              change.apply(ledger, ledger.conversation(conversation)),
+              () -> write(change));
         });
+  }
+
+  /** If another write got in first, this node has applied it by the time that it hears so. */
+  private static CompletableFuture<Void> attempt(
+      Services services, @Nullable Command command, Supplier<CompletableFuture<Void>> again) {
+    return command == null
+        ? completedFuture(null)
+        : services
+            .leadership()
+            .attempt(command)
+            .thenCompose(written -> written ? completedFuture(null) : again.get());
   }
 }
