@@ -86,6 +86,9 @@ final class Reviews implements Standings.Table {
         return skip();
       }
       Set<String> missing = missing(copy, keys);
+      if (mayAwaitRestore(copy, missing)) {
+        return skip();
+      }
       if (early == null || !early.isFor(copy.id(), missing)) {
         early = new EarlyInvitations(ledger, copy.id(), missing);
       }
@@ -138,6 +141,21 @@ final class Reviews implements Standings.Table {
       more |= declines.step(copy, address(copy, key), delta -> submit(copy, delta));
     }
     return more;
+  }
+
+  /**
+   * A domain without any account may have started empty by mistake. The rows stay until it has one.
+   */
+  private boolean mayAwaitRestore(ConversationCopy copy, Set<String> missing) {
+    Conversation document = ledger.documents().of(copy);
+    if (missing.stream().noneMatch(address -> holdsOffTakeover(document, address))) {
+      return false;
+    }
+    List<byte[]> accounts = new ArrayList<>(1);
+    ledger
+        .store()
+        .scan(Keys.ACCOUNT.of(), Keys.end(Keys.ACCOUNT.of()), (key, _) -> !accounts.add(key));
+    return accounts.isEmpty();
   }
 
   /** Some rows of one conversation. */

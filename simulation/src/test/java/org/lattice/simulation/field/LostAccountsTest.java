@@ -58,6 +58,21 @@ class LostAccountsTest {
   }
 
   @Test
+  void soDoesOneDuringWhichTheOwnerIsFirstInvited() {
+    addBob();
+    startEmpty();
+    federation.runFor(ofSeconds(5));
+
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    alice.edit(edit -> edit.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
+    federation.runFor(ofSeconds(20));
+    assertThat(absent()).isEmpty();
+
+    federation.enrol("bea@b.test");
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+  }
+
+  @Test
   void soDoesABackupFromBeforeTheAccountUntilTheOperatorDisablesIt() {
     ByteString backup = backUp();
     handToBob();
