@@ -15,6 +15,11 @@ public final class RoleChangeMark {
 
   private RoleChangeMark() {}
 
+  /** Whether a new writer may use it, which one that is past a {@link WriterLimit} may not. */
+  public static boolean fits(Conversation conversation) {
+    return conversation.writers.count() < Limits.WRITERS_PER_AUTHOR;
+  }
+
   /** For the host, once it knows that the delta's author may see who takes part. */
   public static void check(Conversation conversation, Delta delta) throws Refusal {
     List<Op> ops = delta.ops();

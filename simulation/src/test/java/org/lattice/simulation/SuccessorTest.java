@@ -131,6 +131,17 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void onlyTheVerySameRepeatGetsItsAnswerOnceTheCallerIsOutOfTheOrigin() {
+    Outcome first = await(successor(null, true).run());
+    save(new Op.RemoveParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+
+    assertThat(await(successor(null, true).run())).isEqualTo(first);
+    assertThat(answer(successorFor(new Successor.Wish(PAD, null, "Other", null), true).run()))
+        .isEqualTo("not_found");
+  }
+
+  @Test
   void withAKeyItNeedsANameThatCannotBeARepeatOfOneBeforeTheRestore() {
     ByteString backup = backUp(B);
     federation.linkDown(A);

@@ -9,7 +9,9 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 
@@ -48,6 +50,7 @@ public final class Dismissals {
     List<String> others =
         document.participants().keySet().stream()
             .filter(other -> !other.equals(address) && !document.absent().containsKey(other))
+            .filter(other -> !Access.isLeaving(copy, other))
             .toList();
     if (document.role(address) != Role.OWNER || others.isEmpty() || hasWritten(address)) {
       return ops;
@@ -71,8 +74,9 @@ public final class Dismissals {
   }
 
   private static boolean isDismissal(Delta delta) {
-    List<Op> ops = delta.ops();
+    List<Op> ops = delta.ops().stream().filter(op -> !op.equals(RoleChangeMark.OP)).toList();
     return delta.number() == 1
+        && !ops.isEmpty()
         && ops.getLast().equals(new Op.RemoveParticipant(delta.writer().author()))
         && (ops.size() == 1
             || (ops.size() == 2

@@ -22,7 +22,7 @@ public final class DeniedException extends RuntimeException {
         "This server knows of no conversation " + conversation + " that you take part in.");
   }
 
-  static boolean hasCode(Throwable failure, String code) {
+  public static boolean hasCode(Throwable failure, String code) {
     return failure instanceof DeniedException denied && denied.code.equals(code);
   }
 

@@ -15,6 +15,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.SuccessorProto.Instalment;
 import org.lattice.domain.proto.SuccessorProto.Receipt;
+import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
@@ -69,7 +70,9 @@ final class Instalments {
     var bequest =
         new ShardFiles.Bequest(given.getOrigin(), id, caller.address(), given.getFileSizesMap());
     return switch (given.getDeltaCase()) {
-      case DELTA_NOT_SET -> created(domain, id, write);
+      case DELTA_NOT_SET ->
+          created(domain, id, write)
+              .thenCompose(receipt -> withOutcome(domain, services, id, write, receipt));
       case CREATION ->
           files
               .checkRoom(bequest)
@@ -95,6 +98,23 @@ final class Instalments {
                     : Receipt.newBuilder()
                         .setCreation(first.getFirst().entry().delta().bytes())
                         .build());
+  }
+
+  /** Adds the version and hash at which the write was saved, if it was. */
+  private static CompletableFuture<Receipt> withOutcome(
+      DomainAccess domain, Services services, String id, Write write, Receipt receipt) {
+    return new Inspector(domain)
+        .read(
+            id,
+            document -> {
+              long version = write.savedAt(document);
+              return version == 0
+                  ? receipt
+                  : receipt.toBuilder()
+                      .setVersion(version)
+                      .setHash(HeldVersions.hashAt(services.ledger(), id, version))
+                      .build();
+            });
   }
 
   private static Receipt receipt(Outcome outcome) {

@@ -13,6 +13,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.gather.Questions;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Health;
@@ -85,14 +86,17 @@ public final class People {
   }
 
   /**
-   * What the history states now, and the disabled accounts of this domain. It is told only of
-   * owners, since each statement moves its conversation to the top of inboxes.
+   * What the history states now, and the disabled accounts of this domain of which it is not told,
+   * since each statement moves its conversation to the top of inboxes. An owner is absent only once
+   * that is stated, as nobody can take over before.
    */
   public static Map<String, Standing> absent(
       Ledger ledger, String conversation, Map<String, Standing> stated) {
     Map<String, Standing> absent = new HashMap<>(stated);
-    for (String address : ledger.conversation(conversation).locals()) {
-      if (ledger.invitations().standing(address) == Standing.DISABLED) {
+    ConversationCopy copy = ledger.conversation(conversation);
+    for (String address : copy.locals()) {
+      if (ledger.invitations().standing(address) == Standing.DISABLED
+          && ledger.documents().of(copy).role(address) != Role.OWNER) {
         absent.putIfAbsent(address, Standing.DISABLED);
       }
     }

@@ -48,7 +48,7 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
         : new ReplyCheck(parent, namesParent, joining);
   }
 
-  /** Fails with a denial, once no history that is on its way could change that. */
+  /** Allows or denies, once no history that is on its way could change that. */
   CompletableFuture<Boolean> confirm(DomainAccess domain, String address) {
     return domain.call(
         services ->
@@ -96,29 +96,54 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
   }
 
   private CompletableFuture<Boolean> here(DomainAccess domain, String address, boolean sure) {
+    if (!sure) {
+      return judge(domain, address);
+    }
     return new Absence(domain, address, parent)
-        .confirm(
-            cause -> sure && isDenial(cause),
-            () ->
-                new Reads(domain, address)
-                    .startUnchecked(
-                        parent,
-                        (services, document) -> {
-                          run(document, Reads.admits(services, document, address));
-                          return completedFuture(true);
-                        }));
+        .confirm(ReplyCheck::isDenial, () -> judge(domain, address))
+        .thenCompose(
+            wentByParent ->
+                wentByParent && !joining.stream().allMatch(address::equals)
+                    ? awaitParent(domain, address).thenCompose(_ -> judge(domain, address))
+                    : completedFuture(true));
+  }
+
+  private CompletableFuture<Boolean> awaitParent(DomainAccess domain, String address) {
+    return domain.call(
+        services ->
+            services
+                .copies()
+                .awaitHostHead(services.ledger().conversation(parent), address, _ -> false));
+  }
+
+  /** By the copy as it is. Completes with whether the caller reads the parent. */
+  private CompletableFuture<Boolean> judge(DomainAccess domain, String address) {
+    return new Reads(domain, address)
+        .startUnchecked(
+            parent,
+            (services, document) -> {
+              boolean reads = Reads.admits(services, document, address);
+              run(document, reads);
+              return completedFuture(reads);
+            });
   }
 
   private static boolean isDenial(Throwable cause) {
     return DeniedException.hasCode(cause, Refusal.FORBIDDEN);
   }
 
-  /** A caller who cannot read the parent learns nothing of it. */
+  /**
+   * A caller who cannot read the parent learns nothing of it. It is empty for one who never could.
+   */
   private void run(Conversation parentDocument, boolean callerReadsIt) {
     if (!callerReadsIt) {
       if (namesParent) {
         throw new DeniedException(
             Refusal.FORBIDDEN, "Only a participant of " + parent + " can reply to it.");
+      }
+      if (parentDocument.version() > 0) {
+        throw new DeniedException(
+            Refusal.FORBIDDEN, "This is a private reply, and you are no longer in " + parent + ".");
       }
       return;
     }

@@ -127,15 +127,63 @@ public final class Successor {
       throw Submission.keyReused();
     }
     Map<String, Role> people = new HashMap<>();
-    long version = 0;
+    String source = "";
     for (Op op : Stored.delta(earlier.getCreation()).ops()) {
       if (op instanceof Op.SetParticipant set) {
         people.put(set.address(), set.role());
       } else if (op instanceof Op.SetAttribute set && set.key().equals(ORIGIN)) {
-        version = Long.parseLong(Splitter.on('#').splitToList(set.value()).get(1));
+        source = set.value();
       }
     }
-    return reads().at(wish.origin(), version, aside).thenCompose(then -> copy(then, people));
+    long version =
+        source.isEmpty() ? 0 : Long.parseLong(Splitter.on('#').splitToList(source).get(1));
+    return reads()
+        .at(wish.origin(), version, aside)
+        .thenCompose(then -> copy(then, people))
+        .exceptionallyCompose(
+            failure ->
+                DeniedException.hasCode(Absence.cause(failure), DeniedException.NOT_FOUND)
+                    ? recognise(earlier, version, people)
+                    : failedFuture(failure));
+  }
+
+  /**
+   * For a caller who is out of the origin: the first answer, if the very same copy is complete.
+   * Nothing more is copied, since anyone can write the attribute that names the version.
+   */
+  private CompletableFuture<Receipt> recognise(
+      Receipt earlier, long version, Map<String, Role> found) {
+    return reads()
+        .startUnchecked(
+            wish.origin(),
+            (services, document) -> {
+              require(version > 0 && version <= document.version());
+              return version == document.version()
+                  ? completedFuture(document.freeze())
+                  : services.rewinds().to(wish.origin(), version, aside);
+            })
+        .thenCompose(
+            then ->
+                aside.run(() -> plan(then, requireNonNullElse(wish.people(), found)).instalments()))
+        .thenCompose(
+            all -> {
+              List<Op> made = Stored.delta(earlier.getCreation()).ops();
+              require(
+                  made.subList(1, made.size())
+                      .equals(Stored.delta(all.getFirst().getCreation()).ops()));
+              return send(instalment(all.size() - 1));
+            })
+        .thenApply(
+            last -> {
+              require(last.getVersion() > 0);
+              return last;
+            });
+  }
+
+  private void require(boolean recognised) {
+    if (!recognised) {
+      throw DeniedException.notFound(wish.origin());
+    }
   }
 
   /** A host that has gone cannot be told who has left here since, or has lost their account. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
@@ -84,6 +85,11 @@ public final class Write {
 
   boolean isBy(WriterId other) {
     return writer.equals(other);
+  }
+
+  /** 0 unless it is saved. */
+  long savedAt(Conversation document) {
+    return isSaved(document) ? document.lastVersion(writer) : 0;
   }
 
   /** A name for a conversation that this write creates. A repeat's is the same after a restore. */
@@ -367,7 +373,7 @@ public final class Write {
     return new Reads(domain, caller.address()).startUnchecked(conversation, write);
   }
 
-  /** The delta of a new write, and then the one that earlier releases made, if that differs. */
+  /** The delta of a new write, and then those that its first try may have made instead. */
   private List<Delta> deltas(Services services, Conversation document, Change change) {
     Reads.checkVersion(change.base(), document);
     List<Op> ops;
@@ -384,11 +390,16 @@ public final class Write {
     }
     ByteString baseHash = HeldVersions.hashAt(services.ledger(), document.id(), change.base());
     Delta plain = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
+    List<Op> marked = RoleMarks.on(anchored, caller.address());
+    if (marked.equals(ops)) {
+      return List.of(plain);
+    }
+    boolean isDue = RoleMarks.isDue(services.ledger(), document, anchored.getFirst());
     try {
-      return anchored.equals(ops)
-          ? List.of(plain)
-          : List.of(
-              Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, anchored), plain);
+      return Stream.of(isDue ? marked : anchored, marked, anchored, ops)
+          .distinct()
+          .map(form -> Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, form))
+          .toList();
     } catch (IllegalArgumentException _) {
       return List.of(plain); // Anchoring takes a few more bytes, which a full delta lacks.
     }
