@@ -7,10 +7,10 @@ from rig import Domain, Node, Rig, each, need, release, within
 OLD = release("0.3.0")
 
 
-def old_federation(rig: Rig) -> tuple[Domain, Domain]:
-    """Alpha has three nodes and beta one. All run the last release, and so does the relay."""
-    alpha, beta = rig.domain("alpha.test", 3, OLD), rig.domain("beta.test", 1, OLD)
-    rig.relay.launcher = OLD
+def old_federation(rig: Rig, old: str = OLD) -> tuple[Domain, Domain]:
+    """Alpha has three nodes and beta one. All run an earlier release, and so does the relay."""
+    alpha, beta = rig.domain("alpha.test", 3, old), rig.domain("beta.test", 1, old)
+    rig.relay.launcher = old
     rig.federate()
     return alpha, beta
 
