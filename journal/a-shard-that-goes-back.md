@@ -57,5 +57,5 @@ Of 400 later seeds that split, with 957 overrides and 56 restores of several sha
 
 - A root that goes back waits for every shard, so one that is lost for good then needs a restore.
 - If two nodes go back whole, to before a split whose child is only on the lost node, the parent carries on with its older history. The epoch changes, so followers notice, as in an unsplit domain.
-- Only the tables that all shards have come back to a root. Its links to a provider, its groups and its list of doubts go back with it.
+- Only the tables that all shards have come back to a root. It works out its links, names and locks from those. SCIM's records and groups, and its doubts about roles, go back with it.
 - A left-behind folder idles until its node is replaced.

@@ -12,7 +12,8 @@ from checker.churn.domain import Domain
 from checker.churn.holder import Holder
 from checker.churn.timeline import Timeline
 
-WAYS = ("new_password", "two_changes", "own_password", "disable", "revoke", "sign_out")
+ENDING_ALL = ("new_password", "two_changes", "one_password_twice", "repeat", "disable")
+WAYS = (*ENDING_ALL, "own_password", "revoke", "sign_out")
 
 
 async def end_tokens(domain: Domain, random: Random, log: TextIO, timeline: Timeline) -> list[str]:
@@ -48,7 +49,7 @@ class _Ending:
         sign_in = await call(domain.sign_in, name, self._password)
         ending = [self._hold(issued["token"], url) for url in domain.urls]
         signed_in = self._hold(sign_in, self._random.choice(domain.urls))
-        if self._way in ("new_password", "two_changes", "disable"):
+        if self._way in ENDING_ALL:
             ending.append(signed_in)
         await asyncio.gather(*(holder.begin() for holder in self.holders))
         await asyncio.sleep(self._random.random())  # Time for a node to fall behind.
@@ -80,6 +81,10 @@ class _Ending:
         calls = {
             "new_password": [new_password],
             "two_changes": [new_password, partial(domain.admin, "accounts?keep_tokens=1", other)],
+            "one_password_twice": [
+                partial(domain.admin, f"accounts?keep_tokens={keep}", account) for keep in (0, 1)
+            ],
+            "repeat": [new_password, new_password],
             "own_password": [partial(domain.call, "v1/password", change, sign_in)],
             "disable": [partial(domain.admin, f"accounts/{name}/disable")],
             "revoke": [partial(domain.admin, f"accounts/{name}/tokens/{token_id}", None, "DELETE")],

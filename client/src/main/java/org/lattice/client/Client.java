@@ -200,6 +200,17 @@ public final class Client {
         .anyMatch(writer -> writer.conversation().equals(conversation) && writer.creates());
   }
 
+  /** The invitations that wait for a creation, and are meant for no other conversation. */
+  List<Writer> writersAfterCreation(Writer creator) {
+    return writers.values().stream()
+        .filter(writer -> writer.conversation().equals(creator.conversation()))
+        .dropWhile(writer -> writer != creator)
+        .skip(1)
+        .filter(Writer::beganOnEmpty)
+        .takeWhile(writer -> !writer.creates())
+        .toList();
+  }
+
   /** Whether a change of participants must wait for an earlier writer's. */
   boolean holdsBack(Writer writer, Delta delta) {
     for (Writer earlier : writers.values()) {

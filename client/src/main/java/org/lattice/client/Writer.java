@@ -95,6 +95,13 @@ final class Writer {
     return first != null && first.delta.creates();
   }
 
+  /** Whether it began on version 0, which is the same for every conversation of that name. */
+  boolean beganOnEmpty() {
+    draft.seal();
+    Pending first = pending.get(1L);
+    return first != null && !first.sent && first.delta.baseVersion() == 0;
+  }
+
   SaveState state() {
     if (isDone()) {
       return SaveState.SAVED;
@@ -246,6 +253,9 @@ final class Writer {
     List<Delta> lost = deltas(tail);
     if (lost.isEmpty()) {
       return;
+    }
+    if (lost.getFirst().creates()) {
+      client.writersAfterCreation(this).forEach(later -> later.refused(refusal));
     }
     tail.clear();
     refused = true;

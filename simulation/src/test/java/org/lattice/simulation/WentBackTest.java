@@ -20,7 +20,9 @@ import org.lattice.client.OpenConversation;
 import org.lattice.domain.Overrides;
 import org.lattice.domain.Shards;
 import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Tokens;
+import org.lattice.domain.admin.SignOns;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.proto.BackupProto.Moment;
 import org.lattice.domain.service.Services;
@@ -70,6 +72,30 @@ class WentBackTest extends ShardStory {
       assertThat(federation.user(newcomer).open(start(idIn(hosted, 1), newcomer).id()).isEditable())
           .isTrue();
     }
+    lost.restart();
+  }
+
+  @Test
+  void aRootThatWentBackStillKnowsADisabledPersonByTheirLink() {
+    halve(ROOT);
+    List<SimulatedStorage> old = disks();
+    var identity = Links.identity("an issuer", "ann's subject");
+    sharded.call(root -> new SignOns(root).link(List.of(new SignOns.Link("ann", identity)), false));
+    sharded.call(root -> root.accounts().disable("ann"));
+
+    override(node -> node.storage().copyWith(ROOT, old.get(node.number())));
+    federation.await("all serve", () -> kept.stream().allMatch(SimulatedNode::servesEveryShard));
+
+    var signIn =
+        new SignOns(kept.getFirst().domain())
+            .signIn(
+                new SignOns.Person(identity, () -> "renamed", ""),
+                new SignOns.Visit(ByteString.copyFromUtf8("a visit"), 1),
+                "secret",
+                0);
+    federation.await("it is answered", signIn::isDone);
+    assertThat(signIn).isCompletedExceptionally();
+    assertThat(signIn.exceptionNow()).hasMessageContaining("disabled");
     lost.restart();
   }
 

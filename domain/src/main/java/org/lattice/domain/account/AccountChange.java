@@ -72,6 +72,11 @@ public final class AccountChange {
     } else if (newStanding) {
       restated.add(name);
     }
+    index(name, old, row.build());
+  }
+
+  /** Writes the root's rows that follow from an account's. */
+  public void index(String name, AccountRow old, AccountRow row) {
     if (row.hasIdentity() && !row.getIdentity().equals(old.getIdentity())) {
       write(Links.row(row.getIdentity(), name));
     }
@@ -79,7 +84,7 @@ public final class AccountChange {
       Resources.USERS.remove(this, old.getResource());
     }
     NameWords.ACCOUNTS.update(this, name, NameWords.textOf(name, old), NameWords.textOf(name, row));
-    if (newLock) {
+    if (!row.getLock().equals(old.getLock())) {
       write(row.getLock().isEmpty() ? Doubts.settled(name) : Doubts.row(name, row.getLock()));
     }
   }

@@ -12,15 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.MusterProto.AccountPage;
 import org.lattice.domain.proto.MusterProto.AccountsFrom;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.split.ShardParts;
 import org.lattice.domain.standing.Sweeps;
 import org.lattice.platform.Store;
@@ -113,6 +117,7 @@ final class AccountComparison {
     Map<ByteString, Row> unmatched =
         new LinkedHashMap<>(Maps.uniqueIndex(ours.getRowsList(), Row::getKey));
     List<Row> changes = new ArrayList<>();
+    AccountChange derived = new AccountChange(ledger.store(), 0);
     for (Row row : theirs.getRowsList()) {
       if (ByteString.unsignedLexicographicalComparator().compare(row.getKey(), ours.getEnd())
           >= 0) {
@@ -121,15 +126,31 @@ final class AccountComparison {
       Row own = unmatched.remove(row.getKey());
       if (own == null || (!own.equals(row) && from.byteAt(0) != CREATED)) {
         changes.add(row);
+        index(row.getKey(), own, row, derived);
       }
     }
+    unmatched.forEach((key, own) -> index(key, own, null, derived));
     unmatched.keySet().forEach(key -> changes.add(Stored.delete(key.toByteArray())));
     if (from.byteAt(0) == ACCOUNT) {
       changes.addAll(changes.stream().map(this::sweep).toList());
     }
+    changes.addAll(derived.command().getRows().getRowsList());
     return changes.isEmpty()
         ? completedFuture(ours.getEnd())
         : term.write(changes).thenApply(_ -> ours.getEnd());
+  }
+
+  /** No other shard has the rows by which the root finds links, names and locks. */
+  private void index(ByteString key, @Nullable Row old, @Nullable Row now, AccountChange change) {
+    if (ledger.shard() == ShardMap.ROOT && key.byteAt(0) == ACCOUNT) {
+      change.index(Keys.name(key.toByteArray(), 1), account(old), account(now));
+    }
+  }
+
+  private static AccountRow account(@Nullable Row row) {
+    return row == null
+        ? AccountRow.getDefaultInstance()
+        : Stored.parse(AccountRow.parser(), row.getValue().toByteArray());
   }
 
   private Row sweep(Row account) {

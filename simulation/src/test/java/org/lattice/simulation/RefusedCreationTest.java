@@ -1,0 +1,37 @@
+package org.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.ConversationListener;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.Unsaved;
+import org.lattice.document.Role;
+
+/** A program creates a conversation under the name of one in which it is an editor. */
+class RefusedCreationTest extends Story {
+  private static final String ANN = "ann@a.test";
+
+  @Test
+  void itsInvitationsAreRefusedWithIt() {
+    OpenConversation old = startPad(ANN);
+    federation.enrol(BOB);
+    List<String> codes = new ArrayList<>();
+    var listener =
+        new ConversationListener() {
+          @Override
+          public void refused(Unsaved lost, String code, String reason) {
+            codes.add(code);
+          }
+        };
+
+    federation.user(ANN).client().create(PAD, listener, _ -> {}).invite(BOB, Role.READER);
+    federation.runFor(Duration.ofSeconds(10));
+
+    assertThat(old.document().participants()).doesNotContainKey(BOB);
+    assertThat(codes).containsExactly("exists", "exists");
+  }
+}
