@@ -8,10 +8,13 @@ final class Budget {
   private long mergedAttributeBytes;
   private long leastEntryBytes;
 
-  /** Counts a rebased edit that is about to be applied to {@code items}. */
-  void charge(Op.Edit edit, ItemTree items, Totals totals) throws Refusal {
+  /**
+   * Counts a rebased edit that is about to be applied to {@code items}. Returns the most that the
+   * totals can then be.
+   */
+  Totals charge(Op.Edit edit, ItemTree items, Totals totals) throws Refusal {
     long inserted = 0;
-    long mostGrowth = 0;
+    long mostAttributes = 0;
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
       Step step = edit.steps().get(i);
@@ -20,12 +23,12 @@ final class Budget {
       leastEntryBytes += LEAST_STEP_BYTES;
       if (step instanceof Step.Insert insert) {
         inserted += count;
-        mostGrowth += (long) count * (Limits.ITEM_WEIGHT + insert.attributes().weight());
+        mostAttributes += (long) count * insert.attributes().weight();
         continue;
       }
       if (step instanceof Step.Format format) {
         long added = (long) count * format.attributes().weight();
-        mostGrowth += added;
+        mostAttributes += added;
         mergedAttributeBytes += added + items.attributeWeight(at, at + count);
         leastEntryBytes += format.attributes().textBytes();
       }
@@ -35,9 +38,10 @@ final class Budget {
     check(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
     check(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
     check(mergedAttributeBytes, Limits.MERGED_ATTRIBUTE_BYTES, "bytes formatted by one delta");
-    checkGrowth(totals, mostGrowth);
+    checkGrowth(totals, inserted * Limits.ITEM_WEIGHT + mostAttributes);
     // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
     Entry.checkSize(leastEntryBytes);
+    return totals.plus((int) inserted, mostAttributes);
   }
 
   static void checkGrowth(Totals totals, long bytes) throws Refusal {

@@ -21,6 +21,7 @@ public final class Conversation extends Document {
   private static final int MESSAGE_BYTES = 260;
   private static final int EDITOR_BYTES = 80;
   private static final int WORK_PER_BYTE = 3;
+  private static final int WRITER_BULK = 64;
 
   /** Where a history ends. */
   record Head(int version, ByteString hash, long keyTimeMillis) {}
@@ -28,6 +29,7 @@ public final class Conversation extends Document {
   private final String id;
   private Head head;
   private long work;
+  private long mostBulk = Long.MAX_VALUE;
   private boolean asSecondRelease;
   private @Nullable ByteString content;
   private @Nullable ByteString authorships;
@@ -113,6 +115,30 @@ public final class Conversation extends Document {
         + writers.weight()
         + (content == null ? 0 : content.size())
         + (authorships == null ? 0 : authorships.size());
+  }
+
+  /**
+   * About how many bytes one encoded copy takes. Storing or sending it takes several at once.
+   * Unlike the {@link #weight}, this follows from the history alone.
+   */
+  public long bulk() {
+    return bulkWith(totals);
+  }
+
+  /**
+   * From now on a delta or an entry that could take the {@link #bulk} past this throws {@link
+   * NoRoomException}, and changes nothing.
+   */
+  public void limitBulk(long bytes) {
+    mostBulk = bytes;
+  }
+
+  boolean hasRoomFor(Totals grown) {
+    return bulkWith(grown) <= mostBulk;
+  }
+
+  private long bulkWith(Totals content) {
+    return content.bulk() + (long) WRITER_BULK * writers.count();
   }
 
   /** About how many items' worth of work applying the operations takes, besides their size. */

@@ -167,6 +167,7 @@ final class Draft {
     Budget.check(message.depth, Limits.REPLY_DEPTH, "levels of replies");
     Budget.check(totals.messages() + 1L, Limits.MESSAGES, "messages in a conversation");
     Budget.checkGrowth(totals, Limits.MESSAGE_WEIGHT);
+    checkRoom(totals.plusMessage());
     totals = totals.plusMessage();
     if (added == null) {
       added = new HashMap<>();
@@ -182,7 +183,7 @@ final class Draft {
       throw new Refusal(
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
     }
-    budget.charge(result, items, totals);
+    checkRoom(budget.charge(result, items, totals));
     if (!isLast) {
       if (forks == null) {
         forks = new HashMap<>();
@@ -190,6 +191,12 @@ final class Draft {
       apply(result, forks.computeIfAbsent(edit.message(), _ -> items.fork()));
     }
     return result;
+  }
+
+  private void checkRoom(Totals grown) {
+    if (grown.bulk() > totals.bulk() && !conversation.hasRoomFor(grown)) {
+      throw new NoRoomException(conversation.id());
+    }
   }
 
   void commit() {

@@ -16,6 +16,11 @@ record Totals(int messages, long items, long attributeWeight) {
     return new Totals(messages, items + moreItems, attributeWeight + moreWeight);
   }
 
+  /** As {@link Conversation#bulk} counts. */
+  long bulk() {
+    return (long) messages * Limits.MESSAGE_WEIGHT + items * Integer.BYTES + attributeWeight;
+  }
+
   /** As {@link Limits#CONVERSATION_BYTES} counts. */
   long bytes() {
     return (long) messages * Limits.MESSAGE_WEIGHT + items * Limits.ITEM_WEIGHT + attributeWeight;

@@ -197,6 +197,11 @@ public final class Shards {
   }
 
   private NodeReport.Builder report() {
+    map().members().stream()
+        .mapToLong(member -> roll.heapBytes(member.getNode()))
+        .filter(bytes -> bytes > 0)
+        .min()
+        .ifPresent(settings.commons()::setSmallestHeap);
     return root()
         .domain()
         .balance()
@@ -205,6 +210,7 @@ public final class Shards {
         .setStopping(stopping)
         .setBusy((float) processorLoad.share())
         .setFreeBytes(machine.freeBytes())
+        .setHeapBytes(settings.budget().heapBytes())
         .addAllCopies(posts.reports())
         .setUpMillis(NANOSECONDS.toMillis(root().loop().nanos() - startNanos));
   }

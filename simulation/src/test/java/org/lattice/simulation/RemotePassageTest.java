@@ -161,6 +161,36 @@ class RemotePassageTest extends ShardStory {
   }
 
   @Test
+  void aDocumentThatTakesSecondsToCrossDoesSoOnce() {
+    OpenConversation pad = start(idIn(LEFT, 0), ANN);
+    for (int i = 0; i < 40; i++) {
+      paste(pad);
+    }
+    stopCopy(HERE, LEFT);
+    RawClient ann = welcomed();
+    sharded.network().setBytesPerSecond(2 << 20);
+    long before = sharded.network().bytesSent();
+
+    open(ann, pad.id());
+
+    federation.await("it is shown", ofSeconds(20), () -> has(ann, ServerMessage::hasSnapshot));
+    assertThat(sharded.network().bytesSent() - before).isLessThan(3 << 20);
+  }
+
+  @Test
+  void aWatcherIsSentAwayFromANodeThatCannotReachAShard() {
+    RawClient early = watching();
+    RawClient idle = welcomed();
+    unplug(HERE, Mesh.FIRST_GATEWAY, PASSAGE_CHANNEL);
+    unplug(HERE, Mesh.FIRST_GATEWAY + 1, PASSAGE_CHANNEL);
+    stopCopy(HERE, LEFT);
+    RawClient late = watching();
+
+    federation.await("both are closed", ofSeconds(7), () -> early.isClosed() && late.isClosed());
+    assertThat(idle.isClosed()).isFalse();
+  }
+
+  @Test
   void aTokenIsTakenAndRevokedWithNoRootHere() {
     federation.account(ANN);
     IntStream.rangeClosed(ShardMap.ROOT, RIGHT).forEach(shard -> stopCopy(HERE, shard));
@@ -212,16 +242,20 @@ class RemotePassageTest extends ShardStory {
     RawClient ann = watching();
     unplug(HERE, Mesh.FIRST_GATEWAY, PASSAGE_CHANNEL);
     unplug(HERE, Mesh.FIRST_GATEWAY + 1, PASSAGE_CHANNEL);
-    stopCopy(HERE, LEFT);
-
+    unplug(HERE, LEFT, LOG_CHANNEL);
     User.type(elsewhere, "x");
+    awaitSaved(elsewhere);
+    List.of(0, 2)
+        .forEach(other -> sharded.network().unplug(Mesh.address(other, LEFT), LOG_CHANNEL));
+    federation.await(
+        "no copy serves",
+        () -> sharded.nodes().stream().noneMatch(it -> copy(it, LEFT).logStatus().serving()));
+    repairs.subList(0, 2).forEach(Runnable::run);
     for (int other : List.of(0, 2)) {
       federation.runFor(ofSeconds(40));
-
+      assertThat(news(ann)).isEmpty();
       node(other).restart();
     }
-    federation.runFor(ofSeconds(5));
-    repairs.subList(0, 2).forEach(Runnable::run);
     federation.runFor(ofSeconds(5));
 
     assertThat(ann.isClosed()).isFalse();

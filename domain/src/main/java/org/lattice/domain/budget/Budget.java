@@ -18,6 +18,9 @@ public record Budget(long heapBytes, int mostConnections) {
   /** Connections' buffers are outside the heap, in a space that does not grow with it. */
   private static final long MOST_CONNECTION_BYTES = 128L << 20;
 
+  /** A machine of 4 GiB gives a little more, whatever its kernel keeps. */
+  private static final long HEAP_FOR_ANY_CONVERSATION = 1400L << 20;
+
   /** A use's bytes, and how many of them one owner may have. */
   public record Part(long totalBytes, long shareBytes) {}
 
@@ -55,6 +58,24 @@ public record Budget(long heapBytes, int mostConnections) {
   /** Conversations that clients have open or are writing to. */
   public Part openDocuments() {
     return part(heapBytes / 4, 2);
+  }
+
+  /**
+   * The bulk up to which a hosted conversation may grow. While it is stored or sent, a node holds
+   * about five times as much.
+   */
+  public long hostedBulkBytes() {
+    return heapBytes >= HEAP_FOR_ANY_CONVERSATION ? Long.MAX_VALUE : heapBytes / 8;
+  }
+
+  /** The bulk up to which one is shown. A full one still gains writers, who delete and leave. */
+  public long shownBulkBytes() {
+    return Math.max(hostedBulkBytes(), heapBytes / 7);
+  }
+
+  /** Whether a document of that weight can be in memory at all. */
+  public boolean canHold(long weight) {
+    return heapBytes >= HEAP_FOR_ANY_CONVERSATION || weight < heapBytes / 4 * 3;
   }
 
   /** Conversations that nobody has open. */

@@ -3,9 +3,10 @@ package org.lattice.domain.budget;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
@@ -24,12 +25,46 @@ public final class Commons {
 
   private final Map<String, Pace> paces = new LruMap<>(Pace.MOST_ACCOUNTS);
 
-  /** {@code grains} are by account, over all shards. */
+  private final Map<String, LastUsed> lastUsed = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, Long>> nextLoads = new ConcurrentHashMap<>();
+  private final Map<String, ConcurrentHashMultiset<String>> counts = new ConcurrentHashMap<>();
+  private volatile long hostedBulkBytes = Long.MAX_VALUE;
+
+  /** {@code grains} are by account, and {@code heldGrains} in all. Both are over all shards. */
   private record Use(
-      AtomicInteger stakes, AtomicLong lentBytes, ConcurrentHashMultiset<String> grains) {
+      List<Stake> stakes,
+      AtomicLong lentBytes,
+      AtomicLong heldGrains,
+      ConcurrentHashMultiset<String> grains) {
     Use() {
-      this(new AtomicInteger(), new AtomicLong(), ConcurrentHashMultiset.create());
+      this(
+          new CopyOnWriteArrayList<>(),
+          new AtomicLong(),
+          new AtomicLong(),
+          ConcurrentHashMultiset.create());
     }
+  }
+
+  /** Of the domain's nodes, any of which may come to hold any conversation. */
+  public void setSmallestHeap(long bytes) {
+    hostedBulkBytes = new Budget(bytes).hostedBulkBytes();
+  }
+
+  /** As {@link Budget#hostedBulkBytes}, of the domain's smallest node. */
+  public long hostedBulkBytes() {
+    return hostedBulkBytes;
+  }
+
+  public LastUsed lastUsed(String use, long bytes) {
+    return lastUsed.computeIfAbsent(use, _ -> new LastUsed(bytes));
+  }
+
+  ConcurrentHashMultiset<String> counts(String name) {
+    return counts.computeIfAbsent(name, _ -> ConcurrentHashMultiset.create());
+  }
+
+  Map<String, Long> nextLoads(String name) {
+    return nextLoads.computeIfAbsent(name, _ -> new LruMap<>(Loads.MOST_ACCOUNTS));
   }
 
   /** The same for all shards. Each should keep it, so that they seldom meet here. */
@@ -61,12 +96,15 @@ public final class Commons {
     private final Multiset<String> grains = HashMultiset.create();
     private long borrowed;
     private boolean left;
+    private long heldGrains;
+    private volatile long largestBytes;
+    private volatile Runnable squeezed = () -> {};
 
     private Stake(Use use, long wholeBytes) {
       this.use = use;
       this.wholeBytes = wholeBytes;
       this.grainBytes = Math.max(1, wholeBytes / GRAINS);
-      use.stakes.incrementAndGet();
+      use.stakes.add(this);
     }
 
     /** How much this shard may hold now. */
@@ -84,7 +122,7 @@ public final class Commons {
     }
 
     public int shards() {
-      return Math.max(1, use.stakes.get());
+      return Math.max(1, use.stakes.size());
     }
 
     /** Tells the other shards how much this one holds, and returns whether that is too much. */
@@ -99,11 +137,44 @@ public final class Commons {
         use.lentBytes.addAndGet(now - borrowed);
         borrowed = now;
       }
+      long grainsNow = left ? 0 : bytes / grainBytes;
+      if (grainsNow != heldGrains) {
+        use.heldGrains.addAndGet(grainsNow - heldGrains);
+        heldGrains = grainsNow;
+      }
+    }
+
+    /** What the node's other shards hold, rounded down. */
+    public long heldElsewhere() {
+      return (use.heldGrains.get() - heldGrains) * grainBytes;
     }
 
     /** What the account holds in the node's other shards, rounded down. */
     public long heldElsewhere(String account) {
       return (use.grains.count(account) - grains.count(account)) * grainBytes;
+    }
+
+    /** The most that any account holds in the node's other shards. */
+    long mostOfAnAccountElsewhere() {
+      return use.grains.elementSet().stream().mapToLong(this::heldElsewhere).max().orElse(0);
+    }
+
+    /** Tells the other shards of the largest single thing here. */
+    void holdsLargest(long bytes) {
+      largestBytes = bytes;
+    }
+
+    long largestOnNode() {
+      return use.stakes.stream().mapToLong(stake -> stake.largestBytes).max().orElse(0);
+    }
+
+    /** The task runs on the thread of the shard that calls {@link #squeezeOthers}. */
+    void whenSqueezed(Runnable task) {
+      squeezed = task;
+    }
+
+    void squeezeOthers() {
+      use.stakes.stream().filter(stake -> !equals(stake)).forEach(stake -> stake.squeezed.run());
     }
 
     /** Tells the other shards of a change in what the account holds here. */
@@ -116,7 +187,7 @@ public final class Commons {
       }
     }
 
-    private long assured() {
+    long assured() {
       return evenPart(wholeBytes / 2);
     }
 
@@ -125,7 +196,7 @@ public final class Commons {
       holds(0);
       grains.forEachEntry(use.grains::remove);
       grains.clear();
-      use.stakes.decrementAndGet();
+      use.stakes.remove(this);
     }
   }
 }

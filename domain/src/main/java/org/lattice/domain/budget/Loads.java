@@ -4,7 +4,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.Map;
 import org.lattice.platform.Loop;
-import org.lattice.platform.LruMap;
 
 /**
  * Paces how fast each account loads or encodes large documents. Each holds the loop, and one that
@@ -16,13 +15,15 @@ public final class Loads {
 
   private static final long BYTES_PER_SECOND = 128 << 20;
   private static final long BURST_NANOS = SECOND / 8;
-  private static final int MOST_ACCOUNTS = 4096;
+  static final int MOST_ACCOUNTS = 4096;
 
   private final Loop loop;
-  private final Map<String, Long> nextNanos = new LruMap<>(MOST_ACCOUNTS);
+  private final Map<String, Long> nextNanos;
 
-  public Loads(Loop loop) {
+  /** Those of one name count together, over all of a node's shards. */
+  public Loads(Loop loop, Commons commons, String name) {
     this.loop = loop;
+    this.nextNanos = commons.nextLoads(name);
   }
 
   /** Whether the account may load a document of this weight now. If so, it is counted. */
@@ -31,11 +32,13 @@ public final class Loads {
       return true;
     }
     long now = loop.nanos();
-    long ahead = Math.max(0, nextNanos.getOrDefault(account, now) - now);
-    if (ahead > BURST_NANOS) {
-      return false;
+    synchronized (nextNanos) {
+      long ahead = Math.max(0, nextNanos.getOrDefault(account, now) - now);
+      if (ahead > BURST_NANOS) {
+        return false;
+      }
+      nextNanos.put(account, now + ahead + weight * SECOND / BYTES_PER_SECOND);
+      return true;
     }
-    nextNanos.put(account, now + ahead + weight * SECOND / BYTES_PER_SECOND);
-    return true;
   }
 }

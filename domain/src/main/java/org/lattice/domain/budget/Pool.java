@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
@@ -21,6 +22,9 @@ import org.lattice.platform.Loop;
  * an owner past its share loses its largest claims, and when the whole is past its size, so does
  * whoever holds most. A share may be passed by one claim, and the pool's largest claim counts
  * towards the whole as a share at most. So the largest legal thing fits beside what others hold.
+ *
+ * <p>The pools of a node's shards count as one: the whole, its largest claim and whoever holds most
+ * are the node's. Each shard is only assured of a little, in case another is stuck.
  */
 public final class Pool {
   /** An owner with less than this fraction of a share may take one claim of any size. */
@@ -38,10 +42,16 @@ public final class Pool {
   private final Set<Claim> largerThanShare = new LinkedHashSet<>();
   private long bytes;
   private boolean shedDue;
+  private final AtomicBoolean squeezeDue = new AtomicBoolean();
 
   private static final class Owner {
+    final String name;
     final Set<Claim> claims = new LinkedHashSet<>(2);
     long bytes;
+
+    Owner(String name) {
+      this.name = name;
+    }
   }
 
   /** {@code use} completes "memory for", in the reasons that clients are given. */
@@ -52,6 +62,7 @@ public final class Pool {
   /** One shard's pool, of a part that all of the node's shards share. */
   public Pool(Loop loop, Commons commons, Budget.Part part, String use) {
     this(loop::execute, part, use, commons.join(use, part.totalBytes(), loop));
+    stake.whenSqueezed(this::squeeze);
   }
 
   private Pool(Executor later, Budget.Part part, String use, Commons.Stake stake) {
@@ -67,7 +78,7 @@ public final class Pool {
   }
 
   public boolean isHalfFull() {
-    return bytes > stake.mostBytes() / 2;
+    return bytes + stake.heldElsewhere() > part.totalBytes() / 2;
   }
 
   /**
@@ -86,27 +97,46 @@ public final class Pool {
     if (onNode + more > part.shareBytes() && onNode > part.shareBytes() / NEARLY_NOTHING) {
       return overShare;
     }
-    if (fits(more) || (bytes == held && stake.borrowedByOthers() == 0)) {
+    if (bytes + more <= stake.assured() || fits(more) || bytes + stake.heldElsewhere() <= onNode) {
       return null;
     }
     // Room is made at the cost of one who has much more, so that two never displace each other.
-    boolean displaces = owners.values().stream().anyMatch(other -> other.bytes > 2 * (held + more));
-    return displaces ? null : overTotal;
+    long muchMore = 2 * (onNode + more);
+    boolean displaces =
+        owners.values().stream().anyMatch(other -> onNode(other) > muchMore)
+            || stake.mostOfAnAccountElsewhere() > muchMore;
+    // Some claims are never given up.
+    boolean bounded = bytes + stake.heldElsewhere() <= MOST_TOTALS * part.totalBytes();
+    return displaces && bounded ? null : overTotal;
   }
 
   /** Whether the whole is within its size, with one more claim. */
   private boolean fits(long more) {
-    long total = bytes + more;
-    long most = stake.mostBytes();
-    if (total <= most) {
+    long total = bytes + stake.heldElsewhere() + more;
+    if (total <= part.totalBytes()) {
       return true;
     }
-    long largest = Math.max(more, part.shareBytes());
-    for (Claim claim : largerThanShare) {
-      largest = Math.max(largest, claim.size);
+    long largest = Math.max(Math.max(more, part.shareBytes()), stake.largestOnNode());
+    return total - largest + part.shareBytes() <= part.totalBytes()
+        && total <= MOST_TOTALS * part.totalBytes();
+  }
+
+  private long onNode(Owner owner) {
+    return owner.bytes + stake.heldElsewhere(owner.name);
+  }
+
+  /** From another shard's thread: the whole is too large, and who holds most is not there. */
+  private void squeeze() {
+    if (!squeezeDue.getAndSet(true)) {
+      later.execute(
+          () -> {
+            squeezeDue.set(false);
+            long before = bytes;
+            if (!fits(0) && !shedToTotal() && bytes < before) {
+              stake.squeezeOthers();
+            }
+          });
     }
-    return total - largest + part.shareBytes() <= most
-        && total + stake.borrowedByOthers() <= MOST_TOTALS * part.totalBytes();
   }
 
   private void shed() {
@@ -114,8 +144,8 @@ public final class Pool {
     List<Owner> over = new ArrayList<>(owners.values());
     over.removeIf(owner -> owner.bytes <= part.shareBytes());
     over.forEach(this::shedToShare);
-    if (!fits(0)) {
-      shedToTotal();
+    if (!fits(0) && !shedToTotal()) {
+      stake.squeezeOthers();
     }
   }
 
@@ -129,21 +159,27 @@ public final class Pool {
     }
   }
 
-  private void shedToTotal() {
+  /** Returns false if the rest is for other shards to do. */
+  private boolean shedToTotal() {
     record Candidate(Owner owner, long bytes, List<Claim> claims) {}
     var queue = new PriorityQueue<>(comparingLong(Candidate::bytes).reversed());
     owners
         .values()
-        .forEach(owner -> queue.add(new Candidate(owner, owner.bytes, largestFirst(owner))));
+        .forEach(owner -> queue.add(new Candidate(owner, onNode(owner), largestFirst(owner))));
     while (!fits(0) && !queue.isEmpty()) {
       Candidate most = queue.remove();
+      boolean mostlyElsewhere = most.owner().bytes * stake.shards() < onNode(most.owner());
+      if (mostlyElsewhere || stake.mostOfAnAccountElsewhere() > most.bytes()) {
+        return false;
+      }
       List<Claim> claims = most.claims();
       claims.getFirst().shed.accept(overTotal);
       if (claims.size() > 1) {
         queue.add(
-            new Candidate(most.owner(), most.owner().bytes, claims.subList(1, claims.size())));
+            new Candidate(most.owner(), onNode(most.owner()), claims.subList(1, claims.size())));
       }
     }
+    return fits(0);
   }
 
   /** Among equals, the newest comes first. */
@@ -178,13 +214,14 @@ public final class Pool {
       if (growth == 0) {
         return;
       }
-      Owner holder = owners.computeIfAbsent(owner, _ -> new Owner());
-      if (now > part.shareBytes()) {
-        largerThanShare.add(this);
-      } else if (size > part.shareBytes()) {
-        largerThanShare.remove(this);
-      }
+      Owner holder = owners.computeIfAbsent(owner, Owner::new);
+      boolean wasOrIsLarge = Math.max(size, now) > part.shareBytes();
       size = now;
+      if (wasOrIsLarge) {
+        largerThanShare.add(this);
+        largerThanShare.removeIf(claim -> claim.size <= part.shareBytes());
+        stake.holdsLargest(largerThanShare.stream().mapToLong(claim -> claim.size).max().orElse(0));
+      }
       stake.accountHolds(owner, holder.bytes, holder.bytes + growth);
       holder.bytes += growth;
       bytes += growth;

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.lattice.document.NoRoomException;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Loop;
@@ -126,12 +127,14 @@ public final class PendingCalls {
     List.copyOf(calls.values()).forEach(PendingCalls::fail);
   }
 
-  /** A call that began before a split may find its conversation gone, which is no fault. */
+  /** A call may find its conversation gone after a split, or too large here. Neither is a fault. */
   private static void unlessMoved(CompletableFuture<?> call, Runnable step) {
     try {
       step.run();
     } catch (NotHeldException e) {
       call.completeExceptionally(e);
+    } catch (NoRoomException e) {
+      call.completeExceptionally(new UnavailableException(String.valueOf(e.getMessage())));
     }
   }
 

@@ -102,6 +102,11 @@ final class Connection extends Chain.Link<Connection> {
     if (closed || !address.isEmpty()) {
       return;
     }
+    AccountUse use = gateway.connections().signIn(signedInAs);
+    if (use == null) {
+      goodbye(Goodbye.Cause.UNAVAILABLE, "you have too many connections to this node");
+      return;
+    }
     address = signedInAs;
     link.signedIn(address);
     int node = gateway.settings().node();
@@ -114,7 +119,7 @@ final class Connection extends Chain.Link<Connection> {
             .setNode(Math.max(0, gateway.nodes().placeOf(node)))
             .addAllNodes(dealNodes());
     send(ServerMessage.newBuilder().setWelcome(welcome).build());
-    input.welcome(gateway.connections().signIn(address));
+    input.welcome(use);
   }
 
   /** It is shown nothing, so its token is checked only to keep strangers from holding sockets. */

@@ -8,7 +8,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.budget.Tally;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 
@@ -32,10 +35,13 @@ final class Connections {
   private final LinkedHashSet<Connection> all = new LinkedHashSet<>();
 
   private final Map<String, AccountUse> accounts = new HashMap<>();
+  private final Tally signedIn;
   private long listedNanos;
   private volatile int count;
 
-  Connections(Loop loop, Heartbeats heartbeats) {
+  Connections(Loop loop, Settings settings, Heartbeats heartbeats) {
+    this.signedIn =
+        new Tally(loop, settings.commons(), "connections", settings.budget().sessionsOfAccount());
     this.loop = loop;
     this.heartbeats = heartbeats;
     this.background = new BackgroundWork(loop, BACKGROUND_SHARE);
@@ -66,13 +72,18 @@ final class Connections {
     heartbeats.remove(connection);
   }
 
-  AccountUse signIn(String address) {
+  /** Null if the account has too many connections, over all of the node's gateways. */
+  @Nullable AccountUse signIn(String address) {
+    if (!signedIn.take(address)) {
+      return null;
+    }
     AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse(background));
     account.connections++;
     return account;
   }
 
   void signOut(String address) {
+    signedIn.release(address);
     accounts.computeIfPresent(address, (_, account) -> --account.connections == 0 ? null : account);
   }
 

@@ -28,6 +28,7 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 final class Dealings {
   private static final int MOST_OPEN = 2000;
   private static final int MOST_WAITING_WRITERS = 4096;
+  private static final long UNPLACED_OPEN_BYTES = 512;
   private static final int RESEND_MILLIS = 1;
   private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
@@ -54,6 +55,9 @@ final class Dealings {
 
   private boolean gathering;
   private boolean retrying;
+
+  /** Opens that came while no shard could take them, since all were last placed. */
+  private int unplaced;
 
   Dealings(Gateway gateway, Connection connection) {
     this.gateway = gateway;
@@ -82,6 +86,7 @@ final class Dealings {
       Opened opened = new Opened(connection, open);
       opens.put(conversation, opened);
       if (!place(opened, mayWait)) {
+        countUnplaced(Math.min(unplaced + 1, opens.size()));
         routes.await(connection);
       }
     }
@@ -125,6 +130,9 @@ final class Dealings {
     watchesInbox = watch;
     if (watch) {
       routes.watches().add(connection);
+      if (missesNews()) {
+        routes.await(connection);
+      }
     } else {
       routes.watches().remove(connection);
     }
@@ -151,6 +159,10 @@ final class Dealings {
     if (!outer) {
       List.copyOf(parts).forEach(part -> part.sendGathered(backlogBytes));
     }
+  }
+
+  boolean watchesInbox() {
+    return watchesInbox;
   }
 
   boolean isGathering() {
@@ -187,12 +199,15 @@ final class Dealings {
     }
     boolean[] placed = {false};
     atLeisure(0, () -> placed[0] = placeAll());
+    if (placed[0] && unplaced > 0) {
+      countUnplaced(0);
+    }
     Passage home = parts.isEmpty() ? routes.home(tokenKey) : null;
     if (home != null) {
       partAt(home);
     }
     deferDropped();
-    return placed[0] && !parts.isEmpty() && dropped.isEmpty();
+    return placed[0] && !parts.isEmpty() && dropped.isEmpty() && !missesNews();
   }
 
   /** An open has found no room for its document. */
@@ -211,6 +226,16 @@ final class Dealings {
     List<Part> left = List.copyOf(parts);
     parts.clear();
     left.forEach(Part::leave);
+  }
+
+  private void countUnplaced(int now) {
+    unplaced = now;
+    connection.input().setWaiting(UNPLACED_OPEN_BYTES * now);
+  }
+
+  /** A watcher needs every shard in which anything can change. */
+  private boolean missesNews() {
+    return watchesInbox && routes.mayMissNews();
   }
 
   private void retry() {

@@ -44,6 +44,9 @@ final class Finder implements Tunnels.Owner {
   /** This node's copies are back from a split about as soon as any. */
   private static final long OWN_SPLIT_NANOS = 500 * MILLI;
 
+  /** For so long, a copy that has said that it does not serve is believed. */
+  private static final long IDLE_NANOS = SECOND;
+
   /** A copy that has become the leader is left after once to twice this, not by all at once. */
   private static final long LEADER_NANOS = 10 * SECOND;
 
@@ -100,6 +103,19 @@ final class Finder implements Tunnels.Owner {
         && (unservedTicks >= TICKS_UNTIL_HOPELESS || (!routes.serves() && isCutOff()));
   }
 
+  /** Whether most copies of each shard without a passage say that they do not serve. */
+  boolean lacksOnlyStoppedShards() {
+    List<ShardMap.Shard> lacking =
+        shards().stream().filter(shard -> routes.toShard(shard.number()) == null).toList();
+    return !lacking.isEmpty() && lacking.stream().allMatch(this::isStopped);
+  }
+
+  private boolean isStopped(ShardMap.Shard shard) {
+    Search search = searches.get(shard.number());
+    long idle = search == null ? 0 : otherSeats(shard).stream().filter(search::isIdle).count();
+    return 2 * (idle + (hasSeat(shard) ? 1 : 0)) > shard.nodes().size();
+  }
+
   void lookSoon() {
     unservedTicks = routes.isAnySound() ? 0 : unservedTicks;
     soon.within(0);
@@ -145,6 +161,7 @@ final class Finder implements Tunnels.Owner {
     if (isCutOff()) {
       routes.gateway().heartbeats().warn();
     }
+    routes.lookForMissedNews();
     routes.sendAwayIfHopeless();
   }
 
@@ -220,6 +237,9 @@ final class Finder implements Tunnels.Owner {
     /** Whether each copy that serves leads. */
     private final Map<Integer, Boolean> offers = new TreeMap<>();
 
+    /** When each last said that it does not. */
+    private final Map<Integer, Long> idleNanos = new TreeMap<>();
+
     private @Nullable Passage dialed;
     private long dialedNanos;
     private int unanswered;
@@ -236,7 +256,15 @@ final class Finder implements Tunnels.Owner {
       ask(placed);
     }
 
+    boolean isIdle(int seat) {
+      Long said = idleNanos.get(seat);
+      return said != null && loop.nanos() - said < IDLE_NANOS;
+    }
+
     void offered(int from, Offer offer) {
+      if (!offer.getServes()) {
+        idleNanos.put(from, loop.nanos());
+      }
       Passage present = routes.toShard(shard);
       if (dialed == null
           && offer.getServes()

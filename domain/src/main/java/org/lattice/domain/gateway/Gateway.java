@@ -44,7 +44,7 @@ public final class Gateway {
     this.routes = new Routes(this, settings, loop);
     this.heartbeats = new Heartbeats(loop, routes::isAllStuck);
     this.outflow = new Outflow(loop, heartbeats, sharesLoop, routes::usesTunnels);
-    this.connections = new Connections(loop, heartbeats);
+    this.connections = new Connections(loop, settings, heartbeats);
     this.standbys = new Standbys(loop, connections::add);
     this.nodes = NodeList.of(settings, List.of());
     this.load = new Load(loop);

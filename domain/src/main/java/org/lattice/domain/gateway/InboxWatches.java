@@ -87,6 +87,10 @@ final class InboxWatches {
     }
   }
 
+  List<Connection> all() {
+    return List.copyOf(watchers.values());
+  }
+
   void begin(Passage passage) {
     tellShards();
     asked.put(passage, new ArrayDeque<>());

@@ -40,6 +40,7 @@ final class Input implements ClientInput {
   private boolean greeted;
   private boolean welcoming;
   private int earlyBytes;
+  private long waitingBytes;
   private int greetingBytesLeft = MOST_GREETING_BYTES;
 
   Input(Gateway gateway, Connection connection, ClientLink link) {
@@ -99,6 +100,16 @@ final class Input implements ClientInput {
     }
   }
 
+  /** So much of what has been read waits for a shard, and counts like a backlog. */
+  void setWaiting(long bytes) {
+    waitingBytes = bytes;
+    countKept();
+  }
+
+  private void countKept() {
+    link.setBacklog(waitingBytes + (backlog == null ? 0 : backlog.bytes()));
+  }
+
   private void take(AccountUse use, ByteString frame) throws IOException {
     if (backlog == null && use.takesPromptly(ClientFrames.weight(frame), gateway.loop().nanos())) {
       ClientFrames.parse(frame).forEach(this::handle);
@@ -109,7 +120,7 @@ final class Input implements ClientInput {
       use.giveTurns(this);
     }
     backlog.add(frame);
-    link.setBacklog(backlog.bytes());
+    countKept();
   }
 
   /** Passes on a little of its backlog. Returns whether more remains. */
@@ -123,7 +134,7 @@ final class Input implements ClientInput {
       backlog = null;
       welcoming = false;
     }
-    link.setBacklog(backlog == null ? 0 : waiting.bytes());
+    countKept();
     return backlog != null;
   }
 

@@ -47,6 +47,10 @@ final class Passage {
   private KeyRange keys = KeyRange.NONE;
   private long generation;
   private boolean givesSigns;
+
+  /** Signs of life queue behind a large frame. Meanwhile its tunnel ends if nothing comes. */
+  private boolean inFrame;
+
   private long signNanos;
   private long doubtEndsNanos;
   private long soundSinceNanos;
@@ -63,8 +67,9 @@ final class Passage {
   static Passage through(Tunnel tunnel, Routes routes) {
     Passage passage =
         new Passage(routes, Mesh.partOf(tunnel.address()), new InwardItems(tunnel), tunnel);
+    var reader = new OutwardItems.Reader(passage::receive);
     tunnel.listen(
-        new OutwardItems.Reader(passage::receive)::read,
+        item -> passage.setInFrame(reader.read(item)),
         () -> passage.receive(new ToGateway.Stopped(ToGateway.Stopped.Why.BEHIND)));
     return passage;
   }
@@ -100,12 +105,25 @@ final class Passage {
   }
 
   boolean isStuck(long nowNanos) {
-    return givesSigns && nowNanos - signNanos > STUCK_NANOS;
+    return silentNanos(nowNanos) > STUCK_NANOS;
   }
 
   /** Its copy is neither silent nor afraid of being cut off. */
   boolean isSound(long nowNanos) {
-    return nowNanos - doubtEndsNanos >= 0 && !(givesSigns && nowNanos - signNanos > SILENT_NANOS);
+    return nowNanos - doubtEndsNanos >= 0 && silentNanos(nowNanos) <= SILENT_NANOS;
+  }
+
+  private long silentNanos(long nowNanos) {
+    return givesSigns && !inFrame ? nowNanos - signNanos : 0;
+  }
+
+  private void setInFrame(boolean now) {
+    if (inFrame && !now) {
+      long took = nanos() - signNanos;
+      signNanos += took;
+      followedNanos += took;
+    }
+    inFrame = now;
   }
 
   long soundNanos(long nowNanos) {

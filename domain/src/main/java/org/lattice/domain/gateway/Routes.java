@@ -75,6 +75,7 @@ final class Routes {
 
   private volatile boolean serves;
   private boolean whole;
+  private boolean mayMissNews;
   private long splitEndsNanos;
   private int receiving;
 
@@ -101,7 +102,7 @@ final class Routes {
 
   /**
    * Where a token is checked, if its connection needs no shard in particular. All have the
-   * accounts. One account goes to one, which counts its connections.
+   * accounts.
    */
   @Nullable Passage home(ByteString tokenKey) {
     long now = loop.nanos();
@@ -149,6 +150,19 @@ final class Routes {
   /** Whether every key has a passage. */
   boolean isWhole() {
     return whole;
+  }
+
+  /** Whether some shard without a passage may be serving other nodes. */
+  boolean mayMissNews() {
+    return mayMissNews;
+  }
+
+  void lookForMissedNews() {
+    boolean before = mayMissNews;
+    mayMissNews = !whole && (finder == null || !finder.lacksOnlyStoppedShards());
+    if (mayMissNews && !before) {
+      watches.all().forEach(this::await);
+    }
   }
 
   /** Whether a copy with these keys has yet to apply a split whose child is in use. */
@@ -239,7 +253,7 @@ final class Routes {
 
   /** It needs a shard that cannot take it. A program's call is simply made again. */
   void await(Connection connection) {
-    if (connection.isProgram()) {
+    if (connection.isProgram() && !connection.dealings().watchesInbox()) {
       sendAway(connection);
     } else if (!connection.isClosed()) {
       waiting.putIfAbsent(connection, loop.nanos());
@@ -325,6 +339,7 @@ final class Routes {
     if (whole) {
       splitEndsNanos = loop.nanos();
     }
+    lookForMissedNews();
   }
 
   private void findSoon() {

@@ -71,6 +71,7 @@ final class Intake implements Rounds.Source {
   private static final int DOMAIN_ROUND_DELTAS = 1024;
   private static final int DELTA_OVERHEAD_BYTES = 400;
   private static final long IDLE_NANOS = 10 * SECOND;
+  private static final int FIRST_FORMAT_WITH_BULK = 5;
 
   private final LeaderTerm term;
   private final Timekeeper time;
@@ -198,6 +199,7 @@ final class Intake implements Rounds.Source {
     // A document that does not load here would end every node that applied the delta.
     boolean now =
         isOpen(copy)
+            && term.ledger().documents().canLoad(copy)
             && term.ledger().cache().mayLoad(copy, delta.writer().author())
             && term.loop().attempt(() -> term.ledger().documents().of(copy));
     WriterQueue queue = now ? queue(new Key(copy.id(), delta.writer())) : null;
@@ -478,7 +480,12 @@ final class Intake implements Rounds.Source {
   }
 
   private Order.Builder order(Delta delta, long lastKeyMillis) {
-    return time.stamp(Order.newBuilder().setDelta(delta.bytes()), lastKeyMillis);
+    Order.Builder order = Order.newBuilder().setDelta(delta.bytes());
+    long mostBulk = term.ledger().cache().commons().hostedBulkBytes();
+    if (mostBulk != Long.MAX_VALUE && term.ledger().format() >= FIRST_FORMAT_WITH_BULK) {
+      order.setMostBulk(mostBulk);
+    }
+    return time.stamp(order, lastKeyMillis);
   }
 
   private static Command command(String conversation, Order order) {

@@ -47,7 +47,7 @@ public final class Inboxes {
             places,
             leader,
             gathering);
-    this.scans = new Loads(loop);
+    this.scans = new Loads(loop, ledger.cache().commons(), "scans");
   }
 
   /** {@code reading} is told each conversation at the moment when its document is at its head. */

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.NoRoomException;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.gather.Gathering;
@@ -230,6 +231,9 @@ final class Listing {
 
   /** Returns whether the conversation needs another step. */
   private boolean visit(ConversationCopy copy, Place place) {
+    if (!ledger.documents().canLoad(copy)) {
+      return false;
+    }
     if (search == null && check(copy)) {
       return true;
     }
@@ -297,6 +301,8 @@ final class Listing {
     try {
       checking = ledger.documents().advance(copy);
       return checking;
+    } catch (NoRoomException _) {
+      return false; // It is listed as far as it fits, so that the rest of the inbox is too.
     } catch (Documents.FailedCheck failure) {
       parts.leader().accept(failure.remedy());
       // What is good is shown once the copy says that it is stopped.
@@ -321,6 +327,9 @@ final class Listing {
       return foreignParent.isReply().join();
     }
     ConversationCopy parentCopy = ledger.conversation(named);
+    if (!ledger.documents().canLoad(parentCopy)) {
+      return false;
+    }
     if (check(parentCopy)) {
       return null;
     }

@@ -14,7 +14,9 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Commons;
+import org.lattice.domain.budget.LastUsed;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -73,6 +75,10 @@ public final class ConversationCache {
   private final Restores restores;
   private final Loads loads;
   private final Commons.Stake stake;
+
+  /** For the last of the large ones, while it takes the cache past its size. */
+  private final LastUsed.Place inUse;
+
   private final Alarm tidy;
   private final DocumentSaver saver;
   private final BlockBuilder builder;
@@ -100,13 +106,16 @@ public final class ConversationCache {
             settings.budget(),
             settings.commons().join("outbox", settings.budget().outbox().totalBytes(), loop));
     this.stake = settings.commons().join("cache", settings.cacheBytes(), loop);
-    this.loads = new Loads(loop);
+    this.inUse =
+        settings
+            .commons()
+            .lastUsed("cache", settings.cacheBytes() / 2)
+            .place(loop, this::unloadLarge);
+    this.loads = new Loads(loop, settings.commons(), "cache");
     this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
     this.builder = new BlockBuilder(loop, aside);
-    this.saver =
-        new DocumentSaver(
-            loop, aside, () -> stake.evenPart(settings.cacheBytes() / 8), this::write);
+    this.saver = new DocumentSaver(loop, aside, settings, this::write);
   }
 
   /**
@@ -137,6 +146,10 @@ public final class ConversationCache {
 
   public OutboxShares outboxShares() {
     return outboxShares;
+  }
+
+  Budget budget() {
+    return settings.budget();
   }
 
   public Commons commons() {
@@ -248,7 +261,13 @@ public final class ConversationCache {
     }
     weight += now - copy.countedWeight;
     copy.countedWeight = now;
-    if (stake.isExceededBy(weight) && (large.size() > 1 || isCrowded())) {
+    boolean exceeded = stake.isExceededBy(weight);
+    if (!exceeded || large.isEmpty()) {
+      inUse.use(0);
+    } else if (copy.equals(large.getLast())) {
+      inUse.use(now);
+    }
+    if (exceeded && (large.size() > 1 || isCrowded())) {
       tidy.within(MILLI);
     }
   }
@@ -461,28 +480,32 @@ public final class ConversationCache {
 
   /**
    * Large documents go first, even those of copies that must stay, so that they push out nobody's
-   * small ones and cannot arrive faster than they leave. The one in use stays, whatever its size.
+   * small ones and cannot arrive faster than they leave. The one in use stays, whatever its size,
+   * until other shards need the room for theirs.
    */
   private void unloadLarge() {
-    if (weight <= stake.mostBytes() || large.size() < 2) {
-      return;
+    int staying = inUse.isDisplaced() ? 0 : 1;
+    if (large.size() > staying && weight > stake.mostBytes()) {
+      for (ConversationCopy copy : List.copyOf(large).subList(0, large.size() - staying)) {
+        if (weight <= stake.mostBytes()) {
+          break;
+        }
+        saver.keepBeforeUnloading(copy);
+        if (!copy.saving) {
+          unload(copy);
+        }
+      }
     }
-    for (ConversationCopy copy : List.copyOf(large).subList(0, large.size() - 1)) {
-      if (weight <= stake.mostBytes()) {
-        return;
-      }
-      saver.keepBeforeUnloading(copy);
-      if (!copy.saving) {
-        unload(copy);
-      }
+    if (large.isEmpty() || weight <= stake.mostBytes()) {
+      inUse.use(0);
     }
   }
 
   /** The large document in use may outweigh the whole cache, so it counts for at most half. */
   private boolean isCrowded() {
-    long inUse = large.isEmpty() ? 0 : large.getLast().countedWeight;
+    long last = large.isEmpty() ? 0 : large.getLast().countedWeight;
     long most = stake.mostBytes();
-    return weight - Math.max(0, inUse - most / 2) > most;
+    return weight - Math.max(0, last - most / 2) > most;
   }
 
   private void unload(ConversationCopy copy) {
@@ -505,8 +528,8 @@ public final class ConversationCache {
       if (!due && copy.dirty() && copy.ownWeight() >= Loads.LARGE_BYTES) {
         flush(List.of(copy));
       }
-      boolean inUse = !due && !large.isEmpty() && copy.equals(large.getLast());
-      boolean needed = inUse || copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
+      boolean last = !due && !large.isEmpty() && copy.equals(large.getLast());
+      boolean needed = last || copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
       if (!needed && !copy.used) {
         keepDocument(copy);
       }
@@ -521,6 +544,9 @@ public final class ConversationCache {
         large.remove(copy);
         weight -= copy.countedWeight;
         stake.holds(weight);
+        if (large.isEmpty()) {
+          inUse.use(0);
+        }
       }
     }
     return progressed;

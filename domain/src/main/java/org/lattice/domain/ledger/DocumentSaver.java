@@ -5,11 +5,12 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Save;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 
@@ -24,7 +25,12 @@ final class DocumentSaver {
 
   private final ScopedLoop loop;
   private final Worker aside;
-  private final LongSupplier mostWaitingWeight;
+  private final long mostBulk;
+
+  /** For all of the node's shards together. */
+  private final long mostWaitingWeight;
+
+  private final Commons.Stake stake;
   private final BiConsumer<ConversationCopy, Store.Batch> write;
 
   /** Their documents could not be encoded, so a load plays the history since the last that was. */
@@ -36,11 +42,13 @@ final class DocumentSaver {
   DocumentSaver(
       ScopedLoop loop,
       Worker aside,
-      LongSupplier mostWaitingWeight,
+      Settings settings,
       BiConsumer<ConversationCopy, Store.Batch> write) {
     this.loop = loop;
     this.aside = aside;
-    this.mostWaitingWeight = mostWaitingWeight;
+    this.mostBulk = settings.budget().shownBulkBytes();
+    this.mostWaitingWeight = settings.cacheBytes() / 8;
+    this.stake = settings.commons().join("saves", mostWaitingWeight, loop);
     this.write = write;
   }
 
@@ -89,7 +97,9 @@ final class DocumentSaver {
   }
 
   private void save(ConversationCopy copy, Conversation document, boolean busy) {
-    if (!unsavable.contains(copy.id()) && !loop.attempt(() -> start(copy, document, busy))) {
+    if (document.bulk() <= mostBulk
+        && !unsavable.contains(copy.id())
+        && !loop.attempt(() -> start(copy, document, busy))) {
       unsavable.add(copy.id());
     }
   }
@@ -97,27 +107,32 @@ final class DocumentSaver {
   private void start(ConversationCopy copy, Conversation document, boolean busy) {
     Job job = new Job(copy, document, !busy);
     // A copy cannot leave memory until it is saved, so the loop must not outrun the worker.
-    if (waitingWeight > mostWaitingWeight.getAsLong()) {
+    if (waitingWeight + stake.heldElsewhere() > mostWaitingWeight) {
       job.runHere();
       return;
     }
     long weight = document.weight();
-    waitingWeight += weight;
+    countWaiting(weight);
     copy.saving = true;
     aside.submit(
         job::encode,
         loop.guard(
             () -> {
-              waitingWeight -= weight;
+              countWaiting(-weight);
               copy.saving = false;
               job.store();
             }),
         failure -> {
-          waitingWeight -= weight;
+          countWaiting(-weight);
           copy.saving = false;
           unsavable.add(copy.id());
           loop.survive(failure);
         });
+  }
+
+  private void countWaiting(long change) {
+    waitingWeight += change;
+    stake.holds(waitingWeight);
   }
 
   /**

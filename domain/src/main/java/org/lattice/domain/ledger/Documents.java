@@ -1,6 +1,7 @@
 package org.lattice.domain.ledger;
 
 import org.lattice.document.Conversation;
+import org.lattice.document.NoRoomException;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Stop;
@@ -78,11 +79,22 @@ public final class Documents {
     return document;
   }
 
+  /** False for one that was stored by a node with much more memory, and would end this one. */
+  public boolean canLoad(ConversationCopy copy) {
+    return cache.budget().canHold(copy.unloadedWeight());
+  }
+
   /**
    * Checks the next segment of a followed history, or a part of a costly one. Returns whether more
    * remain.
+   *
+   * @throws NoRoomException if this node has too little memory to show the conversation
    */
   public boolean advance(ConversationCopy copy) throws FailedCheck {
+    long mostBulk = cache.budget().shownBulkBytes();
+    if (!canLoad(copy) || of(copy).bulk() > mostBulk) {
+      throw new NoRoomException(copy.id());
+    }
     Conversation document = of(copy);
     long start = document.version();
     if (start == copy.version) {
@@ -99,7 +111,10 @@ public final class Documents {
       if (segment.end() > copy.checked && start < copy.verifiedAfter) {
         signatures.verify(segment);
       }
+      document.limitBulk(mostBulk);
       replay(copy, document, firstStep(document, segment));
+    } catch (NoRoomException e) {
+      throw e; // The document is whole, and the next try need not come this far again.
     } catch (BadHistoryException e) {
       if (document.version() != start) {
         copy.document = null;

@@ -9,6 +9,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.Names;
+import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
@@ -61,7 +62,7 @@ final class Ordering {
           checkDomains(document, delta);
           checkRoleChanges(document, delta);
         }
-        entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+        entry = orderWithinMemory(document, delta, order);
       }
     } catch (Refusal refusal) {
       refuse(delta, refusal, order.getTimeMs());
@@ -83,6 +84,21 @@ final class Ordering {
     }
     if (version.endsSegment() || Segment.isFull(ordered.size(), orderedBytes)) {
       closeSegment();
+    }
+  }
+
+  /** The leader gives the limit, so that nodes of different sizes decide alike. */
+  private static Entry orderWithinMemory(Conversation document, Delta delta, Order order)
+      throws Refusal {
+    document.limitBulk(order.getMostBulk() == 0 ? Long.MAX_VALUE : order.getMostBulk());
+    try {
+      return document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+    } catch (NoRoomException _) {
+      throw new Refusal(
+          Refusal.TOO_LARGE,
+          "The conversation is as large as its host's memory allows. You can still delete.");
+    } finally {
+      document.limitBulk(Long.MAX_VALUE);
     }
   }
 

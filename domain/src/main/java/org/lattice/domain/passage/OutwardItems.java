@@ -141,7 +141,8 @@ public final class OutwardItems implements Outlet<ToGateway> {
       this.gateway = gateway;
     }
 
-    public void read(ByteString item) {
+    /** Returns whether it was a piece of a frame, of which more must follow. */
+    public boolean read(ByteString item) {
       Outward in = Stored.parse(Outward.parser(), item.toByteArray());
       if (in.hasFirstPiece()) {
         large = in.getFirstPiece();
@@ -150,6 +151,7 @@ public final class OutwardItems implements Outlet<ToGateway> {
       } else {
         gateway.accept(decode(in));
       }
+      return in.hasFirstPiece() || in.hasNextPiece();
     }
 
     private ToGateway decode(Outward in) {

@@ -32,6 +32,10 @@ final class Playback {
     return document.version();
   }
 
+  long weight() {
+    return document.weight();
+  }
+
   FrozenConversation freeze() {
     return document.freeze();
   }

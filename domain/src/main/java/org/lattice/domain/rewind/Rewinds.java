@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.domain.budget.LastUsed;
 import org.lattice.domain.budget.Workplaces;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.Checkpoints;
@@ -39,12 +40,24 @@ public final class Rewinds {
   private final PendingCalls calls;
   private final Alarm forget;
   private final Workplaces<Aside> turns = new Workplaces<>(MOST_AT_ONCE);
+  private final LastUsed.Place kept;
   private @Nullable Playback last;
 
   public Rewinds(Loop loop, Ledger ledger, PendingCalls calls) {
     this.ledger = ledger;
     this.calls = calls;
-    this.forget = new Alarm(loop, () -> last = null);
+    this.forget = new Alarm(loop, this::dropLast);
+    this.kept =
+        ledger
+            .cache()
+            .commons()
+            .lastUsed("rewinds", ledger.cache().nodeBytes() / 4)
+            .place(loop, this::dropLast);
+  }
+
+  private void dropLast() {
+    last = null;
+    kept.use(0);
   }
 
   /** The version must have been checked. Callers with equal asides wait behind each other. */
@@ -65,7 +78,7 @@ public final class Rewinds {
       throw HeldVersions.historyCut();
     }
     CompletableFuture<Playback> started = start(conversation, version, aside);
-    last = null;
+    dropLast();
     return started
         .thenCompose(
             playback ->
@@ -82,6 +95,7 @@ public final class Rewinds {
                 throw HeldVersions.historyCut();
               }
               last = playback;
+              kept.use(playback.weight());
               forget.after(KEEP_NANOS);
               return frozen;
             });

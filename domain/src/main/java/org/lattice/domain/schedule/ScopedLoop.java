@@ -1,16 +1,23 @@
 package org.lattice.domain.schedule;
 
+import com.google.common.util.concurrent.RateLimiter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.NoRoomException;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Meters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A loop whose waiting tasks can all be dropped at once, as when a leadership ends. */
 public final class ScopedLoop implements Loop {
+  private static final Logger LOG = LoggerFactory.getLogger(ScopedLoop.class);
+  private static final RateLimiter NO_ROOM_LINES = RateLimiter.create(0.1);
+
   private final Loop loop;
   private final ScopedLoop scope;
   private final @Nullable Runnable failed;
@@ -74,9 +81,14 @@ public final class ScopedLoop implements Loop {
     };
   }
 
+  /** Any work on a conversation may find it too large for this node, which is no bug. */
   @Override
   public void survive(RuntimeException fault) {
-    loop.survive(fault);
+    if (!(fault instanceof NoRoomException)) {
+      loop.survive(fault);
+    } else if (NO_ROOM_LINES.tryAcquire()) {
+      LOG.warn("{}. Its history is kept, but not shown here.", fault.getMessage());
+    }
   }
 
   @Override

@@ -2,10 +2,9 @@ package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -30,12 +29,13 @@ final class IdleResumes {
   private final BackgroundWork slowly;
   private final QueueMeter meter;
 
-  /** By conversation, the oldest first. A session that no longer waits for it ignores the call. */
-  private final LinkedHashMap<String, List<Session>> waiting = new LinkedHashMap<>();
+  /** By conversation, the oldest first. */
+  private final LinkedHashMap<String, LinkedHashSet<Session>> waiting = new LinkedHashMap<>();
 
   private final Allowance arrivals;
   private long crowdEndsNanos;
   private boolean draining;
+  private int held;
 
   IdleResumes(SessionParts parts) {
     this.parts = parts;
@@ -63,9 +63,12 @@ final class IdleResumes {
     if (copy != null && copy.version() != open.getVersion()) {
       return false;
     }
-    waiting.computeIfAbsent(open.getConversation(), _ -> new ArrayList<>(1)).add(session);
+    if (waiting
+        .computeIfAbsent(open.getConversation(), _ -> LinkedHashSet.newLinkedHashSet(1))
+        .add(session)) {
+      count(1);
+    }
     meter.park(1);
-    meter.holds(waiting.size());
     if (!draining) {
       draining = true;
       slowly.add(this::drainOne);
@@ -73,11 +76,28 @@ final class IdleResumes {
     return true;
   }
 
+  /** The session waits for it no longer. */
+  void forget(Session session, String conversation) {
+    Set<Session> sessions = waiting.get(conversation);
+    if (sessions != null && sessions.remove(session)) {
+      count(-1);
+      if (sessions.isEmpty()) {
+        waiting.remove(conversation);
+      }
+    }
+  }
+
   void changed(String conversation) {
-    List<Session> sessions = waiting.isEmpty() ? null : waiting.remove(conversation);
+    Set<Session> sessions = waiting.isEmpty() ? null : waiting.remove(conversation);
     if (sessions != null) {
+      count(-sessions.size());
       sessions.forEach(session -> parts.background().add(() -> resume(session, conversation)));
     }
+  }
+
+  private void count(int change) {
+    held += change;
+    meter.holds(held);
   }
 
   private boolean isCrowded() {
@@ -85,15 +105,12 @@ final class IdleResumes {
   }
 
   private boolean drainOne() {
-    Map.Entry<String, List<Session>> first = waiting.firstEntry();
+    var first = waiting.firstEntry();
     if (first != null) {
-      Session session = first.getValue().removeLast();
-      if (first.getValue().isEmpty()) {
-        waiting.remove(first.getKey());
-      }
+      Session session = first.getValue().getLast();
+      forget(session, first.getKey());
       resume(session, first.getKey());
     }
-    meter.holds(waiting.size());
     draining = !waiting.isEmpty();
     return draining;
   }

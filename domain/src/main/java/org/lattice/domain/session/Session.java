@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.domain.account.TokenUse;
+import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
@@ -26,6 +27,9 @@ final class Session {
 
   /** So much missed history may be on its way before the gateway gives more room. */
   private static final long HISTORY_WINDOW_BYTES = 512 << 10;
+
+  /** With what its gateway keeps of it. */
+  private static final long HELD_BACK_BYTES = 768;
 
   final Door door;
   final long number;
@@ -45,6 +49,9 @@ final class Session {
 
   /** Opens that {@link IdleResumes} holds back, or that wait for the disk. */
   private final Map<String, ToShard.Open> heldBack = new HashMap<>(0);
+
+  /** For those, from the first on. */
+  private Pool.@Nullable Claim heldBackMemory;
 
   /** Messages behind the check of its token, or put off. Null while they are handled at once. */
   private @Nullable Queue<ToShard> waiting = new ArrayDeque<>(2);
@@ -210,6 +217,7 @@ final class Session {
   }
 
   private void release() {
+    List.copyOf(heldBack.keySet()).forEach(this::takeHeldBack);
     List.copyOf(viewers.values()).forEach(Viewer::leave);
     List.copyOf(runs).forEach(SubmittedRun::close);
 
@@ -223,11 +231,42 @@ final class Session {
     }
     if (!may(TokenUse.Kind.READ, conversation)) {
       sendClosed(conversation, open.viewer(), Closed.Cause.NOT_FOUND);
-    } else if ((open.mayWait() && sessions.idleResumes().holdBack(this, open.open()))
-        || !isAtHand(conversation)) {
-      heldBack.put(conversation, open);
-    } else {
+    } else if (!holdBack(open)) {
       view(open);
+    }
+  }
+
+  /** One for which there is no memory goes ahead, to be shown or refused at once. */
+  private boolean holdBack(ToShard.Open open) {
+    String conversation = open.open().getConversation();
+    Pool pool = sessions.views().openDocuments();
+    boolean waits =
+        pool.refusal(address, HELD_BACK_BYTES) == null
+            && ((open.mayWait() && sessions.idleResumes().holdBack(this, open.open()))
+                || !isAtHand(conversation));
+    if (waits) {
+      heldBack.put(conversation, open);
+      if (heldBackMemory == null) {
+        heldBackMemory = pool.claim(address, _ -> refuseHeldBack());
+      }
+      heldBackMemory.set(HELD_BACK_BYTES * heldBack.size());
+    }
+    return waits;
+  }
+
+  private ToShard.@Nullable Open takeHeldBack(String conversation) {
+    ToShard.Open open = heldBack.remove(conversation);
+    if (open != null && heldBackMemory != null) {
+      heldBackMemory.set(HELD_BACK_BYTES * heldBack.size());
+      sessions.idleResumes().forget(this, conversation);
+    }
+    return open;
+  }
+
+  private void refuseHeldBack() {
+    for (ToShard.Open open : List.copyOf(heldBack.values())) {
+      takeHeldBack(open.open().getConversation());
+      sendClosed(open.open().getConversation(), open.viewer(), Closed.Cause.TOO_MANY);
     }
   }
 
@@ -243,7 +282,7 @@ final class Session {
   }
 
   private void resumeNow(String conversation) {
-    ToShard.Open open = heldBack.remove(conversation);
+    ToShard.Open open = takeHeldBack(conversation);
     if (open != null && !closed && !sessions.loop().attempt(() -> view(open))) {
       fail();
     }
@@ -271,7 +310,7 @@ final class Session {
   }
 
   private void close(String conversation) {
-    heldBack.remove(conversation);
+    takeHeldBack(conversation);
     Viewer viewer = viewers.get(conversation);
     if (viewer != null) {
       viewer.leave();

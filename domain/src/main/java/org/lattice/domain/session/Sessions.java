@@ -53,7 +53,7 @@ public final class Sessions implements Ledger.Listener {
     this.parts = parts;
     this.doors = doors;
     this.shared = shared;
-    this.snapshots = new Loads(parts.loop());
+    this.snapshots = new Loads(parts.loop(), settings.commons(), "snapshots");
     this.views = views;
     this.news = news;
     this.idleResumes = new IdleResumes(parts);
@@ -239,10 +239,7 @@ public final class Sessions implements Ledger.Listener {
     }
     String address = Tokens.name(session.tokenKey()) + "@" + settings.domain();
     AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse());
-    if (account.sessions.size() >= settings.budget().sessionsOfAccount()) {
-      session.goodbye(Goodbye.Cause.UNAVAILABLE, "you have too many connections to this node");
-      return true;
-    }
+
     account.sessions.add(session);
     idleResumes.arrived();
     session.admit(address, account, token);

@@ -75,7 +75,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         new View.Limits(
             new Quotas(loop, ledger.cache().commons(), budget.deltas(), strangers),
             new Pool(loop, ledger.cache().commons(), budget.openDocuments(), "open conversations"),
-            new Loads(loop));
+            new Loads(loop, ledger.cache().commons(), "views"));
     this.copies = parts.copies();
     this.targets = copies.targets();
     this.targetCheck = new Alarm(loop, this::checkTargets);
@@ -234,6 +234,10 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     return ledger
         .readAhead()
         .has(Need.documentFor(conversation, account), ReadAhead.Haste.LIVE, later);
+  }
+
+  Pool openDocuments() {
+    return limits.openDocuments();
   }
 
   public Strangers strangers() {

@@ -16,6 +16,7 @@ public final class Roll {
   private final Loop loop;
   private final Map<Integer, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Long> heardNanos = new HashMap<>();
+  private final Map<Integer, Long> heapBytes = new HashMap<>();
   private Runnable listener = () -> {};
 
   public Roll(Loop loop) {
@@ -29,6 +30,7 @@ public final class Roll {
 
   public void heard(int node, NodeReport report) {
     reports.put(node, report);
+    heapBytes.put(node, report.getHeapBytes());
     heardNanos.put(node, loop.nanos());
     listener.run();
   }
@@ -40,6 +42,11 @@ public final class Roll {
   /** Null if the node is absent. */
   public @Nullable NodeReport report(int node) {
     return silentNanos(node) < FRESH_NANOS ? reports.get(node) : null;
+  }
+
+  /** As the node last said, even if it is absent now. 0 if it never did. */
+  public long heapBytes(int node) {
+    return heapBytes.getOrDefault(node, 0L);
   }
 
   /** Whether it should be spared leaderships and clients. */

@@ -19,11 +19,13 @@ class CommonsTest {
       Stream.of("a", "b", "c", "d").map(scheduler::newProcess).map(ScopedLoop::new).toList();
   private final List<Pool> pools =
       loops.stream().map(loop -> new Pool(loop, commons, PART, "tests")).toList();
+  private final List<Commons.Stake> stakes =
+      loops.stream().map(loop -> commons.join("stakes", PART.totalBytes(), loop)).toList();
   private int owners;
 
   @Test
   void theFirstShardBorrowsHalfAndEveryOtherStillHasItsOwnPart() {
-    assertThat(pools).map(this::fill).containsExactly(1000L, 200L, 200L, 200L);
+    assertThat(stakes).map(CommonsTest::takeAll).containsExactly(1000L, 200L, 200L, 200L);
   }
 
   @Test
@@ -37,11 +39,22 @@ class CommonsTest {
 
   @Test
   void whatOneShardGivesBackAnotherMayBorrow() {
-    Pool.Claim claim = pools.getFirst().claim("ann", _ -> {});
-    claim.set(1000);
-    claim.set(300);
+    stakes.getFirst().holds(1000);
+    stakes.getFirst().holds(300);
 
-    assertThat(fill(pools.getLast())).isEqualTo(900);
+    assertThat(takeAll(stakes.getLast())).isEqualTo(900);
+  }
+
+  @Test
+  void aFullPoolLeavesEveryOtherShardItsOwnPart() {
+    assertThat(pools).map(this::fill).containsExactly(1600L, 200L, 200L, 200L);
+  }
+
+  @Test
+  void oneWhoNeverGivesWayDoesNotLetOthersInWithoutEnd() {
+    pools.getFirst().claim("ann", _ -> {}).set(300);
+
+    assertThat(fill(pools.getLast())).isLessThan(2 * PART.totalBytes());
   }
 
   @Test
@@ -85,6 +98,12 @@ class CommonsTest {
     assertThat(paces)
         .map(pace -> pace.take(40 << 20, 40 << 20, 0))
         .containsExactly(true, false, true);
+  }
+
+  private static long takeAll(Commons.Stake stake) {
+    long most = stake.mostBytes();
+    stake.holds(most);
+    return most;
   }
 
   private long fill(Pool pool) {

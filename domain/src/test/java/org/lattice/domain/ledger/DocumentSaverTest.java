@@ -96,7 +96,7 @@ class DocumentSaverTest {
   void whileTooMuchWaitsForTheWorkerTheLoopEncodesByItself() throws Exception {
     type(100);
     DocumentSaver saver =
-        new DocumentSaver(loop, (_, _, _) -> {}, () -> 0, (_, b) -> store.write(b));
+        new DocumentSaver(loop, (_, _, _) -> {}, withoutCache(), (_, b) -> store.write(b));
     ConversationCopy other =
         new ConversationCopy(
             "b.test/other", "a.test", new OutboxShares(Budget.USUAL, Commons.whole(1 << 20)));
@@ -107,6 +107,10 @@ class DocumentSaverTest {
     assertThat(store.get(Keys.DOCUMENT.of(ID))).isNotNull();
   }
 
+  private static Settings withoutCache() {
+    return Settings.of("a.test", 0, List.of()).withCache(0, 0);
+  }
+
   @Test
   void aDocumentThatCannotBeEncodedIsLeftToItsHistory() throws Exception {
     List<RuntimeException> faults = process.surviveFaults();
@@ -115,7 +119,7 @@ class DocumentSaverTest {
         new DocumentSaver(
             loop,
             (_, _, failed) -> failed.accept(new ArithmeticException()),
-            () -> 0,
+            withoutCache(),
             (_, _) -> {});
 
     saver.keep(copy(), false);

@@ -3,8 +3,6 @@ package org.lattice.node.api;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +14,7 @@ import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Commons;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
+import org.lattice.domain.budget.Tally;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.platform.Alarm;
@@ -65,7 +64,7 @@ final class CallQueue {
   private final Pool lasting;
   private final Pool waiting;
   private final Loads loads;
-  private final Multiset<String> reading = HashMultiset.create();
+  private final Tally reading;
   private final Lines toBegin = new Lines();
 
   /** Apart from the others, which may be waiting for these to end. */
@@ -78,7 +77,8 @@ final class CallQueue {
     this.running = new Pool(loop, commons, budget.calls(), "calls");
     this.lasting = new Pool(loop, commons, budget.longCalls(), "long calls");
     this.waiting = new Pool(loop, commons, budget.waitingCalls(), "waiting calls");
-    this.loads = new Loads(loop);
+    this.loads = new Loads(loop, commons, "calls");
+    this.reading = new Tally(loop, commons, "reads", MOST_READS);
     this.retry = new Alarm(loop, this::advance);
   }
 
@@ -137,9 +137,13 @@ final class CallQueue {
     }
 
     private @Nullable String begin(Supplier<Cost> cost) {
-      String refusal = reads && reading.count(account) == MOST_READS ? READING : claim(cost.get());
-      if (refusal == null && reads) {
-        reading.add(account);
+      Cost due = cost.get();
+      if (reads && !reading.take(account)) {
+        return READING;
+      }
+      String refusal = claim(due);
+      if (refusal != null && reads) {
+        reading.release(account);
       }
       return refusal;
     }
@@ -164,7 +168,7 @@ final class CallQueue {
       memory.set(0);
       lastingMemory.set(0);
       if (reads) {
-        reading.remove(account);
+        reading.release(account);
       }
       if (toAnswer.has(account) || toBegin.has(account)) {
         loop.execute(

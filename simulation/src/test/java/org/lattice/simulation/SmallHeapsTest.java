@@ -1,0 +1,153 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.SaveState;
+import org.lattice.document.Conversation;
+import org.lattice.document.Refusal;
+import org.lattice.domain.budget.Budget;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.Reads;
+import org.lattice.domain.setup.Settings;
+import org.lattice.protocol.proto.ClientProto.ClientFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+
+/** On a heap of 16 MiB, a conversation may grow to half a million characters. */
+class SmallHeapsTest {
+  private static final Budget SMALL = new Budget(16 << 20);
+  private static final String ALICE = "alice@a.test";
+  private static final String BOB = "bob@b.test";
+  private static final String PASTE = "λ".repeat(100_000);
+
+  @Test
+  void aHostRefusesToGrowAConversationPastWhatItsSmallestNodeCanHold() {
+    Federation federation = smallWhere(settings -> settings.node() == 2);
+    SimulatedDomain host = federation.domain("a.test");
+    host.nodes().get(2).replica().stepDown();
+    federation.runFor(ofSeconds(5));
+    assertThat(host.leader().number()).isNotEqualTo(2);
+    String id = create(federation, "pad", 5);
+    Story.Told told = new Story.Told();
+
+    User.type(federation.user(ALICE).open(id, told), PASTE);
+    federation.runFor(ofSeconds(2));
+
+    assertThat(told.refusals).containsExactly(Refusal.TOO_LARGE);
+    assertThat(told.refusedText).hasToString(PASTE);
+    assertThat(host.nodes()).extracting(node -> copy(node, id).version()).containsOnly(6L);
+  }
+
+  @Test
+  void aFollowerKeepsAConversationThatItCannotShowAndSaysWhy() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    SimulatedDomain follower = federation.domain("b.test");
+    String small = create(federation, "small", 1);
+    String large = create(federation, "large", 9);
+    SimulatedNode node = follower.leader();
+    federation.await("it has all", () -> copy(node, large).version() == 10);
+
+    var read = new Reads(node.domain(), BOB).document(large, Conversation::version);
+    federation.await("it is answered", read::isDone);
+
+    assertThat(read.exceptionNow()).hasMessageContaining("too large for this node's memory");
+    assertThat(
+            follower
+                .call(domain -> new Inbox(domain, BOB).list(new InboxQuery("", null, "", 9)))
+                .conversations())
+        .extracting(Summary::id)
+        .containsExactly(large, small);
+    assertThat(copy(node, large).stop()).isNull();
+  }
+
+  @Test
+  void shardsDoNotEachKeepALargeDocument() {
+    Federation federation = smallWhere(_ -> true);
+    SimulatedDomain host = federation.domain("a.test");
+    for (int shard : List.of(0, 1, 1, 2, 1, 2, 3, 4)) {
+      var _ = host.leader().domain().operator().halve(shard);
+      federation.runFor(ofSeconds(5));
+    }
+    List<String> ids = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      ids.add(create(federation, "pad" + i, 4));
+    }
+    federation.runFor(ofSeconds(3));
+
+    for (SimulatedNode node : host.nodes()) {
+      assertThat(
+              ids.stream()
+                  .map(id -> copy(node, id))
+                  .mapToLong(copy -> copy.documentWeight() - copy.unloadedWeight())
+                  .sum())
+          .isLessThan(2 * SMALL.cacheBytes());
+    }
+  }
+
+  @Test
+  void resumesThatAreHeldBackCountTowardsTheirAccountsShare() {
+    Federation federation = smallWhere(_ -> true);
+    SimulatedNode node = federation.domain("a.test").leader();
+    ClientFrame.Builder resumes = ClientFrame.newBuilder();
+    for (int i = 0; i < 100; i++) {
+      String id = create(federation, "pad" + i, 0);
+      resumes
+          .addMessagesBuilder()
+          .getOpenBuilder()
+          .setConversation(id)
+          .setVersion(1)
+          .setHash(copy(node, id).hash());
+    }
+    node.process().setTaskCost(ofMillis(1));
+    List<RawClient> crowd = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      crowd.add(new RawClient(federation, ALICE, node));
+      crowd.getLast().write(resumes.build().toByteString());
+    }
+
+    var heldBack = node.process().meters().queue("idle_resumes");
+    long most = 0;
+    for (int i = 0; i < 1000; i++) {
+      federation.runFor(ofMillis(10));
+      most = Math.max(most, heldBack.held());
+    }
+    assertThat(most).isBetween(200L, SMALL.openDocuments().shareBytes() / 512);
+    assertThat(crowd).anyMatch(client -> !client.received(ServerMessage::hasClosed).isEmpty());
+  }
+
+  private static Federation smallWhere(Predicate<Settings> small) {
+    Federation federation =
+        new Federation(
+            1,
+            new Federation.Options(
+                settings -> small.test(settings) ? settings.withBudget(SMALL) : settings,
+                Federation.Options.PRODUCTION.replica()),
+            List.of("a.test", "b.test"));
+    List.of(ALICE, BOB).forEach(federation::account);
+    return federation;
+  }
+
+  private static String create(Federation federation, String name, int pastes) {
+    OpenConversation pad = federation.user(ALICE).create(name, ">", List.of(BOB));
+    for (int i = 0; i < pastes; i++) {
+      User.type(pad, PASTE);
+      federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
+    }
+    pad.close();
+    return pad.id();
+  }
+
+  private static ConversationCopy copy(SimulatedNode node, String id) {
+    return requireNonNull(node.domainOf(id).services()).ledger().conversation(id);
+  }
+}
