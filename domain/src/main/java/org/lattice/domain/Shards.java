@@ -18,6 +18,7 @@ import org.lattice.domain.members.Gossip;
 import org.lattice.domain.members.OwnMap;
 import org.lattice.domain.members.Post;
 import org.lattice.domain.members.Posts;
+import org.lattice.domain.members.Reach;
 import org.lattice.domain.members.Slowness;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.NodeReport;
@@ -71,6 +72,7 @@ public final class Shards {
   private final Fence fence;
   private final Posts posts;
   private final Slowness slowness;
+  private final Reach reach;
   private final Gossip gossip;
   private final long startNanos;
   private final Load processorLoad;
@@ -103,6 +105,7 @@ public final class Shards {
     fence = new Fence(loop, settings.node(), own, this::followMap);
     posts = new Posts(settings.node(), loop, this::map, roll, new Owner());
     slowness = new Slowness(loop, settings.node(), this::map, roll, new Owner());
+    reach = new Reach(loop, settings.node(), this::map, roll, new Owner());
     gossip =
         new Gossip(
             loop,
@@ -111,7 +114,7 @@ public final class Shards {
             own,
             roll,
             fence,
-            () -> slowness.describe(report()),
+            () -> reach.describe(slowness.describe(report())),
             this::isUpgraded);
     startNanos = loop.nanos();
     processorLoad = new Load(loop, machine::busyNanos);
@@ -139,6 +142,7 @@ public final class Shards {
     machine.storedShards().forEach(shard -> posts.found(shard, null));
     gossip.start();
     slowness.start();
+    reach.keepLooking();
     followMap();
   }
 
@@ -315,7 +319,9 @@ public final class Shards {
     @Override
     public CopyReport use(int shard) {
       Copy copy = requireNonNull(copies.get(shard));
-      return copy.domain().use(copy.store());
+      Services services = copy.domain().services();
+      CopyReport use = copy.domain().use(copy.store());
+      return services == null ? use : services.leadership().withFitness(use);
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.lattice.domain.proto.LedgerProto.Fitness;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
+import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
@@ -242,6 +243,11 @@ public final class Leadership implements Ledger.Listener {
     if (done != null) {
       loop.execute(() -> done.complete(!command.getOutdated()));
     }
+  }
+
+  /** Adds what the other nodes go by when they choose a leader. */
+  public CopyReport withFitness(CopyReport report) {
+    return succession.describe(report.toBuilder()).build();
   }
 
   public boolean hasOtherKeysThanLeader() {

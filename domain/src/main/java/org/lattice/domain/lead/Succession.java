@@ -2,10 +2,11 @@ package org.lattice.domain.lead;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Fitness;
+import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.setup.Environment;
-import org.lattice.platform.RelayPort;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 import org.lattice.trust.UntrustedException;
@@ -31,7 +32,12 @@ final class Succession {
 
   private final Environment environment;
   private final Ledger ledger;
+
+  /** The digest of its keys, when it last made way for newer ones. */
+  private @Nullable String endedKeys;
+
   private boolean serving;
+
   private boolean fitter;
   private long fitterSinceNanos;
   private boolean unlike;
@@ -44,6 +50,7 @@ final class Succession {
 
   /** What this node tells its siblings while it leads. */
   Fitness fitness() {
+
     return Fitness.newBuilder()
         .setHasRelay(relays() > 0)
         .setRelays(relays())
@@ -51,6 +58,12 @@ final class Succession {
         .setProvenTimeMs(ledger.keyClock().provenMillis())
         .setKeysDigest(environment.keyring().digest())
         .build();
+  }
+
+  CopyReport.Builder describe(CopyReport.Builder report) {
+    return report
+        .setRelays(relays())
+        .setKeyEnded(endedKeys != null && endedKeys.equals(environment.keyring().digest()));
   }
 
   void setServing(boolean serving) {
@@ -73,6 +86,7 @@ final class Succession {
       unlikeSinceNanos = now;
     }
     unlike = !leaders.getKeysDigest().equals(environment.keyring().digest());
+    endedKeys = unlike ? endedKeys : null;
     if (!fitter) {
       fitterSinceNanos = now;
     }
@@ -83,15 +97,21 @@ final class Succession {
 
   /** At the leader. */
   void makeWay(int sibling) {
+    boolean forKey = relays() == environment.relays().size();
+    endedKeys = forKey ? environment.keyring().digest() : endedKeys;
     LOG.warn(
         "Stepping down: node {} has {}, and this node does not",
         sibling,
-        relays() == environment.relays().size() ? "a newer signing key" : "a relay");
+        forKey ? "a newer signing key" : "a relay");
     environment.log().stepDown();
   }
 
+  /** A shard that only hosts needs none, and so lacks none. */
   private int relays() {
-    return (int) environment.relays().stream().filter(RelayPort::isConnected).count();
+    return (int)
+        environment.relays().stream()
+            .filter(relay -> relay.isConnected() || !ledger.keys().hasFollowed())
+            .count();
   }
 
   /** Only beside the same key, so that the two reasons cannot go in a circle. */

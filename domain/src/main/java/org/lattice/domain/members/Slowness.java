@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.domain.shard.Handicap;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
@@ -110,9 +111,11 @@ public final class Slowness {
    * holder would be asked to hand it back, and its new one cannot lead yet.
    */
   private List<Integer> successors(ShardMap.Shard shard) {
+    Handicap own = Handicap.of(map.get(), roll, shard, self);
     List<Integer> well =
         shard.nodes().stream()
             .filter(node -> node != self && !roll.isSlow(node) && !roll.isStopping(node))
+            .filter(node -> !Handicap.of(map.get(), roll, shard, node).isWorseThan(own))
             .filter(
                 node ->
                     shard.move() == null || shard.move().getSeat() != shard.nodes().indexOf(node))

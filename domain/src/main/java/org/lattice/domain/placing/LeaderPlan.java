@@ -1,6 +1,7 @@
 package org.lattice.domain.placing;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
@@ -15,6 +16,8 @@ import org.lattice.domain.shard.ShardMap.Shard;
 
 /**
  * Chooses the next leadership to hand over, so that each node leads as many shards for its cores.
+ * The busiest node is relieved first, so that a chain of hand-overs is finished before a lesser
+ * node can undo its start.
  */
 final class LeaderPlan {
   private final Nodes nodes;
@@ -33,7 +36,10 @@ final class LeaderPlan {
     if (led.containsKey(-1) || nodes.map().shards().stream().anyMatch(one -> one.move() != null)) {
       return Optional.empty();
     }
-    return led.keySet().stream().flatMap(node -> relieve(node).stream()).findFirst();
+    return led.keySet().stream()
+        .sorted(comparingDouble((Integer node) -> -load(node, 0)))
+        .flatMap(node -> relieve(node).stream())
+        .findFirst();
   }
 
   /** For a leader that is about to lose its seat. */
@@ -42,7 +48,8 @@ final class LeaderPlan {
         shard.nodes().stream()
             .filter(node -> node != leader)
             .min(
-                comparing(nodes::isLeaving)
+                comparing((Integer node) -> nodes.handicap(shard, node))
+                    .thenComparing(nodes::isLeaving)
                     .thenComparing(nodes.roll()::isSlow)
                     .thenComparingDouble(node -> load(node, 1)))
             .orElseThrow();
@@ -59,7 +66,7 @@ final class LeaderPlan {
       int from = next.remove();
       for (Shard shard : led.get(from).reversed()) {
         for (int to : shard.nodes()) {
-          if (mayTake(shard, to) && (from == busy || weight(shard) == 1) && seen.add(to)) {
+          if (mayTake(shard, from, to) && (from == busy || weight(shard) == 1) && seen.add(to)) {
             if (load(to, weight(shard)) < load(busy, 0)) {
               return Optional.of(new HandOver(shard, from, to));
             }
@@ -74,9 +81,10 @@ final class LeaderPlan {
   }
 
   /** The root's leader stays, since it does the placing. */
-  private boolean mayTake(Shard shard, int node) {
+  private boolean mayTake(Shard shard, int from, int node) {
     return shard.number() != ShardMap.ROOT
         && nodes.mayLead(node)
+        && !nodes.handicap(shard, node).isWorseThan(nodes.handicap(shard, from))
         && nodes.roll().seat(node, shard).getReady();
   }
 

@@ -5,8 +5,10 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
 import org.lattice.domain.proto.ShardProto.Move;
 import org.lattice.domain.proto.ShardProto.Move.Stage;
@@ -21,6 +23,10 @@ final class Moves {
   /** A newcomer that is silent for longer is given up. */
   private static final long ABSENT_NANOS = 30 * SECOND;
 
+  /** A copy that gets no further for this long is given up, and its newcomer is avoided. */
+  private static final long STALLED_NANOS = Nodes.DEAD_NANOS;
+
+  private static final long AVOIDED_NANOS = 6 * STALLED_NANOS;
   private static final long AFTER_FAILURE_NANOS = 3 * SECOND;
   private static final long AFTER_HAND_OVER_NANOS = 200 * MILLI;
 
@@ -34,6 +40,15 @@ final class Moves {
 
   /** By shard, when its seat may next be vacated. */
   private final Map<Integer, Long> dueNanos = new HashMap<>();
+
+  /** By shard, while it has a move. */
+  private final Map<Integer, Progress> progress = new HashMap<>();
+
+  /** By node, when a copy to it was given up. */
+  private final Map<Integer, Long> failedNanos = new HashMap<>();
+
+  /** When the newcomer last got further, and when the other two seats were last ready. */
+  private record Progress(long copiedBytes, long copiedNanos, long sparedNanos) {}
 
   /** A vacancy that this leader has asked for. {@code vacated} is null until it is in the map. */
   private record Attempt(long since, @Nullable CompletableFuture<Void> vacated) {}
@@ -57,6 +72,9 @@ final class Moves {
               case SEATED -> afterSeated(nodes, shard, move);
               default -> afterCopying(nodes, shard, move);
             };
+        if (next == null) {
+          progress.remove(shard.number());
+        }
         if (next != move.getStage()) {
           map = map.moving(shard, next == null ? null : move.toBuilder().setStage(next));
         }
@@ -65,8 +83,33 @@ final class Moves {
     return map;
   }
 
+  Set<Integer> failedNewcomers() {
+    failedNanos.values().removeIf(nanos -> loop.nanos() - nanos > AVOIDED_NANOS);
+    return failedNanos.keySet();
+  }
+
+  /** Whether the move waits for what may never come. */
+  private boolean isStuck(Nodes nodes, Shard shard, Move move) {
+    long now = loop.nanos();
+    CopyReport guest = nodes.roll().copy(move.getTo(), shard.number(), Role.GUEST);
+    Progress before = progress.getOrDefault(shard.number(), new Progress(0, now, now));
+    Progress after =
+        new Progress(
+            Math.max(before.copiedBytes(), guest.getCopiedBytes()),
+            guest.getReady() || guest.getCopiedBytes() > before.copiedBytes()
+                ? now
+                : before.copiedNanos(),
+            nodes.roll().canSpare(shard, move.getFrom()) ? now : before.sparedNanos());
+    progress.put(shard.number(), after);
+    if (now - after.copiedNanos() > STALLED_NANOS) {
+      failedNanos.put(move.getTo(), now);
+      return true;
+    }
+    return now - after.sparedNanos() > ABSENT_NANOS && SeatPlan.holdsUpRepair(nodes, shard, move);
+  }
+
   private @Nullable Stage afterCopying(Nodes nodes, Shard shard, Move move) {
-    if (nodes.isLeaving(move.getTo()) || isGone(nodes, move)) {
+    if (isGone(nodes, move) || isStuck(nodes, shard, move)) {
       return null;
     }
     long now = loop.nanos();
@@ -115,7 +158,7 @@ final class Moves {
   }
 
   private static boolean isGone(Nodes nodes, Move move) {
-    return nodes.roll().silentNanos(move.getTo()) > ABSENT_NANOS;
+    return nodes.isLeaving(move.getTo()) || nodes.roll().silentNanos(move.getTo()) > ABSENT_NANOS;
   }
 
   private static boolean maySeat(Nodes nodes, Shard shard, Move move) {

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.List;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
+import org.lattice.domain.shard.Handicap;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.shard.ShardMap.Shard;
@@ -34,6 +35,10 @@ record Nodes(ShardMap map, Roll roll) {
         && report.getUpMillis() >= WARM_MILLIS
         && !report.getSlow()
         && isAvailable(node);
+  }
+
+  Handicap handicap(Shard shard, int node) {
+    return Handicap.of(map, roll, shard, node);
   }
 
   boolean isLeaving(int node) {

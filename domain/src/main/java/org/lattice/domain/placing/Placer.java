@@ -3,6 +3,7 @@ package org.lattice.domain.placing;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
@@ -68,7 +69,7 @@ public final class Placer {
             && map.shards().stream()
                 .allMatch(
                     one -> one.move() == null && roll.leader(one) >= 0 && roll.canSpare(one, -1))
-            && SeatPlan.next(nodes).equals(map)
+            && SeatPlan.next(nodes, Set.of()).equals(map)
             && new LeaderPlan(nodes).next().isEmpty());
   }
 
@@ -132,7 +133,7 @@ public final class Placer {
     long nanos = parts.loop().nanos();
     // A domain that never grows keeps its first map, and so no file of it.
     if (now.hasChanged() && nanos - ledNanos >= LISTEN_NANOS) {
-      map = SeatPlan.next(nodes(Membership.refresh(nodes(map))));
+      map = SeatPlan.next(nodes(Membership.refresh(nodes(map))), moves.failedNewcomers());
     }
     if (!map.row().equals(now.row())) {
       await(log.change(map));

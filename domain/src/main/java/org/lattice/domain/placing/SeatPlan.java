@@ -1,7 +1,6 @@
 package org.lattice.domain.placing;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -29,6 +28,9 @@ final class SeatPlan {
   /** A node copies one store at a time. */
   private final Set<Integer> receiving = new HashSet<>();
 
+  /** Newcomers whose copy has lately come to nothing. */
+  private final Set<Integer> failed;
+
   /** The most pressing first. */
   private enum Reason {
     ABSENT,
@@ -39,7 +41,8 @@ final class SeatPlan {
 
   private record Option(Shard shard, int from, int to, Reason reason) {}
 
-  private SeatPlan(Nodes nodes) {
+  private SeatPlan(Nodes nodes, Set<Integer> failed) {
+    this.failed = failed;
     this.nodes = nodes;
     for (Shard shard : nodes.map().shards()) {
       seats.addAll(shard.nodes());
@@ -52,9 +55,18 @@ final class SeatPlan {
     }
   }
 
-  /** The map with one more move, or as it is. */
-  static ShardMap next(Nodes nodes) {
-    return new SeatPlan(nodes)
+  /** Whether that shard's move keeps some seat from being taken off a node that is leaving. */
+  static boolean holdsUpRepair(Nodes nodes, Shard shard, Move move) {
+    return new SeatPlan(new Nodes(nodes.map().moving(shard, null), nodes.roll()), Set.of())
+        .options().stream()
+            .filter(option -> nodes.isLeaving(option.from()))
+            .anyMatch(
+                option -> option.shard().number() == shard.number() || option.to() == move.getTo());
+  }
+
+  /** The map with one more move, or as it is. Those that have {@code failed} are chosen last. */
+  static ShardMap next(Nodes nodes, Set<Integer> failed) {
+    return new SeatPlan(nodes, failed)
         .best()
         .map(
             best ->
@@ -70,6 +82,11 @@ final class SeatPlan {
   }
 
   private Optional<Option> best() {
+    return options().stream()
+        .min(comparing(Option::reason).thenComparingDouble(option -> -load(option.from(), 0)));
+  }
+
+  private List<Option> options() {
     Split pending = nodes.map().pending();
     List<Option> options = new ArrayList<>();
     for (Shard shard : nodes.map().shards()) {
@@ -77,8 +94,7 @@ final class SeatPlan {
         shard.nodes().forEach(from -> consider(shard, from, options));
       }
     }
-    return options.stream()
-        .min(comparing(Option::reason).thenComparingDouble(option -> -load(option.from(), 0)));
+    return options;
   }
 
   private void consider(Shard shard, int from, List<Option> options) {
@@ -87,7 +103,8 @@ final class SeatPlan {
             .filter(node -> !shard.nodes().contains(node))
             .filter(node -> nodes.hasRoom(node, nodes.bytesToHold(shard)))
             .min(
-                comparingLong((Integer node) -> clashes(shard, from, node))
+                comparing((Integer node) -> failed.contains(node))
+                    .thenComparingLong(node -> clashes(shard, from, node))
                     .thenComparingDouble(node -> load(node, 1))
                     .thenComparing(receiving::contains))
             .orElse(from);

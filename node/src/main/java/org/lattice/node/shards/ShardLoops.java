@@ -58,6 +58,9 @@ public record ShardLoops(Shards shards) {
       if (its == null
           || !hasSeat(shard)
           || (shard.move() != null && shard.move().getTo() == node())) {
+        if (whole.serving() && !hasSeat(shard) && !isServedElsewhere(shard)) {
+          whole = whole.idle("shard " + shard.number() + ": no node with a copy serves it");
+        }
         continue;
       }
       if (shard.number() == ShardMap.ROOT) {

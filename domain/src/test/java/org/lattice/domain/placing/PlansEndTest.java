@@ -1,0 +1,199 @@
+package org.lattice.domain.placing;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.lattice.domain.proto.ShardProto.CopyReport.Role;
+import org.lattice.domain.proto.ShardProto.Member;
+import org.lattice.domain.proto.ShardProto.Move;
+import org.lattice.domain.proto.ShardProto.NodeReport;
+import org.lattice.domain.proto.ShardProto.Shards;
+import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.shard.Roll;
+import org.lattice.domain.shard.ShardKey;
+import org.lattice.domain.shard.ShardMap;
+import org.lattice.domain.shard.ShardMap.Shard;
+import org.lattice.platform.Loop;
+import org.lattice.platform.simulated.Scheduler;
+
+/** The planners on seeded domains of any cores and zones, whose nodes do as they are told. */
+class PlansEndTest {
+  private static final int NOBODY = -1;
+
+  @Test
+  void leadersComeToRest() {
+    forSeeds(3000, Model::settleLeaders);
+  }
+
+  @Test
+  void noHomeIsHandedToANodeWithoutItsRelay() {
+    forSeeds(
+        300,
+        model -> {
+          model.withoutRelay = model.anyNode();
+          model.settleLeaders();
+        });
+  }
+
+  @Test
+  void aDrainEndsThoughAnotherNodeDiesOnTheWay() {
+    forSeeds(
+        40,
+        model -> {
+          int drained = model.drainOne();
+          model.run(model.random.nextInt(10));
+          model.dead = model.anyNode();
+          model.run(400);
+          assertThat(model.seated()).doesNotContain(drained, model.dead);
+          assertThat(model.map.shards()).allMatch(shard -> shard.move() == null);
+        });
+  }
+
+  @Test
+  void aDrainEndsThoughOneNodeCanCopyNothing() {
+    forSeeds(
+        40,
+        model -> {
+          int drained = model.drainOne();
+          model.unableToCopy = model.anyNode();
+          model.run(400);
+          assertThat(model.seated()).doesNotContain(drained);
+        });
+  }
+
+  private static void forSeeds(int count, Consumer<Model> story) {
+    for (int seed = 0; seed < count; seed++) {
+      try {
+        story.accept(new Model(seed));
+      } catch (AssertionError e) {
+        throw new AssertionError("with seed " + seed, e);
+      }
+    }
+  }
+
+  private static final class Model {
+    final Random random;
+    final Scheduler scheduler = new Scheduler(1);
+    final Loop loop = scheduler.newProcess("root");
+    final Roll roll = new Roll(loop);
+    final Map<Integer, Integer> leaders = new HashMap<>();
+
+    /** No guest says that it is ready, so it makes no calls: the model seats them itself. */
+    @SuppressWarnings("NullAway")
+    final Moves moves = new Moves(loop, null, new Respite(loop), () -> {});
+
+    ShardMap map;
+    int dead = NOBODY;
+    int unableToCopy = NOBODY;
+    int withoutRelay = NOBODY;
+
+    Model(int seed) {
+      random = new Random(seed);
+      List<Integer> nodes =
+          new ArrayList<>(IntStream.range(0, random.nextInt(5, 10)).boxed().toList());
+      int zones = random.nextInt(1, 6);
+      Shards.Builder row = Shards.newBuilder();
+      for (int node : nodes) {
+        row.addMembersBuilder()
+            .setNode(node)
+            .setCores(2 << random.nextInt(seed % 3 + 1))
+            .setZone("zone" + random.nextInt(zones));
+      }
+      int shards = random.nextInt(2, 20);
+      for (int shard = 0; shard < shards; shard++) {
+        Collections.shuffle(nodes, random);
+        long to = ShardKey.FIRST_HOSTED + shard;
+        row.addPlacementsBuilder()
+            .setHolding(new KeyRange(shard == 0 ? 0 : to - 1, to).heldBy(shard))
+            .addAllNodes(nodes.subList(0, ShardMap.SEATS));
+        leaders.put(shard, nodes.getFirst());
+      }
+      if (random.nextBoolean()) {
+        row.getPlacementsBuilder(0).getHoldingBuilder().setTo(1);
+        row.getPlacementsBuilder(1).getHoldingBuilder().setFrom(1);
+      }
+      map = new ShardMap(row.build());
+    }
+
+    int anyNode() {
+      return random.nextInt(map.members().size());
+    }
+
+    int drainOne() {
+      Member member = map.members().get(anyNode());
+      map = map.withMember(member.toBuilder().setDraining(true).build());
+      return member.getNode();
+    }
+
+    List<Integer> seated() {
+      return map.shards().stream().flatMap(shard -> shard.nodes().stream()).toList();
+    }
+
+    void settleLeaders() {
+      for (int left = 5 * map.shards().size(); ; left--) {
+        report();
+        LeaderPlan.HandOver next = new LeaderPlan(new Nodes(map, roll)).next().orElse(null);
+        if (next == null) {
+          return;
+        }
+        assertThat(left).as("hand-overs left").isPositive();
+        if (next.shard().keys().hasFollowed()) {
+          assertThat(next.to()).isNotEqualTo(withoutRelay);
+        }
+        leaders.put(next.shard().number(), next.to());
+      }
+    }
+
+    void run(int steps) {
+      for (int i = 0; i < steps; i++) {
+        scheduler.runFor(ofSeconds(4));
+        report();
+        map = moves.advance(new Nodes(map, roll));
+        map.shards().forEach(this::maySeat);
+        map = SeatPlan.next(new Nodes(map, roll), moves.failedNewcomers());
+      }
+    }
+
+    private void maySeat(Shard shard) {
+      Move move = shard.move();
+      if (move != null
+          && move.getStage() != Move.Stage.SEATED
+          && move.getTo() != dead
+          && move.getTo() != unableToCopy
+          && roll.canSpare(shard, move.getFrom())
+          && random.nextInt(3) == 0) {
+        map = map.moving(shard, move.toBuilder().setStage(Move.Stage.SEATED));
+      }
+    }
+
+    private void report() {
+      for (Member member : map.members()) {
+        int node = member.getNode();
+        NodeReport.Builder report = NodeReport.newBuilder().setSelf(member).setUpMillis(60_000);
+        for (Shard shard : map.shards()) {
+          if (shard.nodes().contains(node)) {
+            report
+                .addCopiesBuilder()
+                .setShard(shard.number())
+                .setRole(Role.SEAT)
+                .setReady(true)
+                .setRelays(node == withoutRelay ? 0 : 1)
+                .setLeading(leaders.getOrDefault(shard.number(), NOBODY) == node);
+          }
+        }
+        if (node != dead) {
+          roll.heard(node, report.build());
+        }
+      }
+    }
+  }
+}
