@@ -14,4 +14,4 @@
 
 **Cost.** Two counts for each item with an unsaved style. The first fix of 40.4 looked only at the items, and so also dropped the undo of an earlier, saved change of the same style.
 
-**Still open,** with no test. Only the link dialog puts the caret back.
+Other dialogs [were fixed later](40.6-keys-after-any-dialog.md).

@@ -8,6 +8,7 @@
 
 **Fix.** Those count too, so the caret goes after the letters that come back in its line ([53.5](53.1-fixes-that-reached-too-far.md)).
 
-**What is left.** If nothing has been typed since the deletion, the caret stays on the left of those letters. The items do not say whether the key was Backspace or Delete. "with nothing typed" in `after-refusals.test.ts` shows it, and is expected to fail.
+**With nothing typed** since the deletion, the caret still stayed on the left, since the items did not say whether the key was Backspace or Delete. The editor now notes the items that it deletes from their right. "with nothing typed" in `after-refusals.test.ts` was expected to fail and passes, beside a test of Delete.
+At first the caret also passed line breaks that came back, which was 53.5 again. Its system case showed that.
 
 **Test.** "the caret goes after" in `after-refusals.test.ts`, and `tests/system/clients/refusal_leaves_a_corrections_caret_inside_a_word.mjs`. **Cost.** None.

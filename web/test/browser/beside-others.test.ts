@@ -20,32 +20,43 @@ async function sharedTitle(title: string) {
   await retitle(title);
   await field.focus();
   await bob.press("End");
-  return { bob, field, retitle, becomes };
+  return { alice, bob, field, retitle, becomes };
 }
 
 test("typing in the title goes on after someone else's change", async () => {
-  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
+  const { bob, retitle, becomes } = await sharedTitle("Outage");
   await bob.type(" ");
   await retitle("SEV1 Outage");
-  await expect.poll(() => field.inputValue()).toBe("SEV1 Outage ");
   await bob.type("on Monday");
   await becomes("SEV1 Outage on Monday");
-  await bob.page.clock.setFixedTime(Date.now() + TITLE_PAUSE_MS);
   await retitle("SEV1 Outage on 1 June");
-  await expect.poll(() => field.inputValue()).toBe("SEV1 Outage on 1 June");
   await bob.type("!");
   await becomes("SEV1 Outage on 1 June!");
 });
 
-test("someone who starts on the title just after another does not take in their first letter", async () => {
+test("someone who starts on the title just after another gives their first letter back when keys cross", async () => {
   const { bob, retitle, becomes } = await sharedTitle("Outage");
-  await bob.page.evaluate(() => {
-    const nowMs = performance.now();
-    performance.now = () => nowMs;
-  });
+  await bob.page.clock.setFixedTime(Date.now());
   await retitle("SOutage");
-  await bob.type(" today");
+  await bob.type(" to");
+  await becomes("SOutage to");
+  await retitle("SEOutage");
+  await bob.type("day");
   await becomes("Outage today");
+});
+
+test("so does someone whose key is saved after the one that it crossed", async () => {
+  const { alice, bob, retitle, becomes } = await sharedTitle("Outage");
+  await bob.page.clock.setFixedTime(Date.now());
+  await retitle("SOutage");
+  const resume = bob.holdIncoming();
+  alice.edit((edits) => edits.setAttribute("title", "SEOutage"));
+  await saved(alice);
+  await bob.type("s");
+  resume();
+  await bob.reads("Theirs: SEOutage");
+  await bob.type("!");
+  await becomes("Outages!");
 });
 
 test("two who type in the title at once leave one's whole title, and the other is told", async () => {
@@ -97,23 +108,38 @@ test("someone whose key replaces a title that their field never showed is told",
   await bob.type(" db");
   await becomes("Outage db");
   expect(await bob.page.locator(".title-notice").count()).toBe(0);
-  await retitle("SEV1 Outage db");
+  await retitle("SEV1 Outage d");
   await bob.type("12");
   await becomes("Outage db12");
-  await bob.reads("Theirs: SEV1 Outage db");
+  await bob.reads("Theirs: SEV1 Outage d");
   await inspectWideAndNarrow(bob, "title-overwritten");
   await bob.button("Use theirs").click();
-  await becomes("SEV1 Outage db");
+  await becomes("SEV1 Outage d");
   await bob.page.locator(".title-notice").waitFor({ state: "detached" });
 
   await field.press("End");
-  await bob.type("1");
+  await bob.type("b1");
   await becomes("SEV1 Outage db1");
-  await retitle("SEV1 Outage db1?");
+  await retitle("SEV1 Outage db?");
   await bob.type("2");
   await bob.button("Keep mine").click();
   await bob.page.locator(".title-notice").waitFor({ state: "detached" });
   await becomes("SEV1 Outage db12");
+});
+
+test("a composition in the title keeps what someone else types meanwhile", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Trip:");
+  const { compose, commit } = await inputMethodOf(bob);
+  await compose("とう");
+  await becomes("Trip:とう");
+  await retitle("Our Trip:とう");
+  await compose("とうきょう");
+  await becomes("Our Trip:とうきょう");
+  await retitle("Our Trip:とうきょう?");
+  await commit("東京");
+  await bob.type("!");
+  await becomes("Our Trip:東京!?");
+  expect(await field.inputValue()).toBe("Our Trip:東京!?");
 });
 
 test("a composition in the title goes on through someone else's change", async () => {

@@ -26,3 +26,17 @@ test("someone blocks an inviter from their inbox", async () => {
   await entryOf((await startConversation([GUEST])).id).waitFor();
   expect(await entryOf(unwanted.id).count()).toBe(0);
 });
+
+test("a name or a web address blocks nobody, and is refused", async () => {
+  const guest = await Person.arrive(GUEST);
+  await guest.choose("Account and settings", "Blocked invitations");
+  for (const word of ["bob", "Bob Lee", "https://beta.test"]) {
+    await guest.page.getByLabel("Address or domain").fill(word);
+    await guest.press("Enter");
+    await guest.reads(`“${word}” is not an address or a domain`);
+  }
+  await guest.page.getByLabel("Address or domain").fill(" @Spam.Test ");
+  await guest.press("Enter");
+  await guest.button("Unblock spam.test").click();
+  await guest.reads("Not blocked");
+});

@@ -166,3 +166,11 @@ test("a cut file replaces nothing in another conversation, and comes back in its
   await bob.press("Control+v");
   await becomes("Here[a]");
 });
+
+test("an inline reply to a file quotes its name", async () => {
+  const { bob, arrive } = await bobAttaches();
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.press("Control+Alt+m");
+  expect(await bob.page.locator(".quote span").innerText()).toBe("[a]");
+});

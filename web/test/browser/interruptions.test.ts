@@ -2,6 +2,7 @@
 import { expect, test } from "vitest";
 import { attributesOf } from "../../src/client";
 import { BOB, saved, startConversation } from "../support/federation";
+import { pastePicture, seesPicture } from "../support/files";
 import { markup } from "../support/markup";
 import { Person } from "../support/person";
 import { doomEdits } from "../support/refusals";
@@ -158,4 +159,20 @@ test("an arrow key to the start counts just after a message gets the focus", asy
   await bob.page.evaluate(() => document.dispatchEvent(new Event("selectionchange")));
   await bob.press("Delete");
   await becomes("1000");
+});
+
+test("typing goes on after a picture's dialog", async () => {
+  const { alice, bob, doom, refuse, message } = await bobOpens("See");
+  await bob.point(0, "See");
+  await pastePicture(bob);
+  await seesPicture(bob);
+  await expect.poll(() => message(0).text).toBe("See\ufffc");
+  await bob.hasStatus("Saved");
+  await doom();
+  await bob.point(0, "See");
+  await bob.page.getByLabel("Picture: image.png").press("Enter");
+  await bob.page.locator(".whole-picture").waitFor();
+  await refuse();
+  await bob.press("Escape", "!");
+  await expect.poll(() => alice.document?.messages[0]?.text).toBe("See!\ufffc");
 });

@@ -353,3 +353,22 @@ test("inviting many people does not read the device's store once for each", asyn
   await expect.poll(() => conversation.document?.participants.size).toBe(101);
   expect(await reads.evaluate(({ count }) => count)).toBeLessThan(10);
 });
+
+test("someone who was removed from the parent adds nobody to a private reply", async () => {
+  const parent = await startConversation([BOB], (edits) => edits.post("Question"));
+  const reply = await startConversation([BOB], (edits) => {
+    edits.setAttribute("parent", `${parent.id}#${parent.document?.messages[0]?.id}`);
+    edits.post("Aside");
+  });
+  const bob = await Person.arrive(BOB, parent.id);
+  parent.edit((edits) => edits.removeParticipant(BOB));
+  await bob.reads("You are no longer in this conversation");
+  await bob.page.goto(`/#/${reply.id}`);
+  await bob.page.reload();
+  await bob.reads("This is not marked as a reply");
+  await bob.button("People: 2").click();
+  await bob.page.getByLabel("Addresses to add").fill(CAROL);
+  await bob.press("Enter");
+  await bob.reads("You are not in the conversation that this replies to");
+  expect(reply.document?.lists(CAROL)).toBe(false);
+});

@@ -221,3 +221,60 @@ test("the menu finds names with vowel signs and apostrophes", async () => {
     expect(await bob.page.getByRole("option").count(), typed).toBe(1);
   }
 });
+
+test("a first visit leads to a mention by name, though one of everyone came later", async () => {
+  const alice = await startConversation([BOB]);
+  await mention(alice, BOB, "approve");
+  alice.edit((edits) => Array.from({ length: 40 }, (_, i) => edits.post(`Line\n${i}`)));
+  await mention(alice, EVERYONE, "lunch");
+  const bob = await Person.arrive(BOB);
+  await expect
+    .poll(async () => (await (await apiOf(BOB)).unreadEntry(alice.id))?.version)
+    .toBe(alice.version);
+  await bob.page.reload();
+  await rowOf(bob, alice).getByRole("link").click();
+  await bob.hasInView("@bob");
+  await (await apiOf(BOB)).markRead(alice.id, alice.version);
+});
+
+test("a conversation that cannot be archived stays open", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Text"));
+  const bob = await Person.arrive(BOB, alice.id);
+  await bob.page.route(/\/attention$/, (route) => route.abort());
+  await bob.choose("Conversation actions", "Archive");
+  await bob.reads("Your server cannot be reached");
+  expect(await bob.texts()).toEqual(["Text"]);
+});
+
+test("on a phone the focus goes to the row that was open, or to the next", async () => {
+  const guest = "carol@beta.test";
+  const start = () => startConversation([guest], (edits) => edits.post("Text"));
+  for (let i = 0; i < 3; i++) await start();
+  const carol = await Person.arrive(guest, "", { viewport: { width: 375, height: 667 } });
+  const rows = carol.page.locator(".inbox li a");
+  await rows.nth(2).waitFor();
+  const [first, second, third] = await rows.evaluateAll((all) =>
+    all.map((it) => it.getAttribute("href")),
+  );
+  const isAt = (href: unknown) =>
+    expect
+      .poll(() => carol.page.evaluate(() => document.activeElement?.getAttribute("href")))
+      .toBe(href);
+  await rows.first().press("Enter");
+  await carol.sees("Text");
+  await carol.page.getByLabel("Back to the inbox").press("Enter");
+  await isAt(first);
+  await carol.press("Enter");
+  await carol.choose("Conversation actions", "Archive");
+  await isAt(second);
+  await carol.press("Tab", "Enter");
+  await carol.button("Dismiss").press("Enter");
+  await isAt(third);
+});
+
+test("a search says that a filter narrows it", async () => {
+  const bob = await Person.arrive(BOB);
+  await bob.button("Mentions").click();
+  await bob.page.getByLabel("Search").fill("quagga");
+  await bob.reads("Nothing under Mentions matches");
+});

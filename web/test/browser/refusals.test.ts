@@ -88,7 +88,7 @@ test("all that a refusal undoes stays listed until it is discarded", async () =>
   await bob.hasStatus("Saved");
 });
 
-test("a conversation returns to the list when its own domain refuses the departure", async () => {
+async function withAnAbsentOwner() {
   const typo = "bobb@beta.test";
   const conversation = await startConversation([BOB], (edits) => {
     edits.setParticipant(typo, "owner");
@@ -100,7 +100,22 @@ test("a conversation returns to the list when its own domain refuses the departu
     (await api.participants(conversation.id)).participants.find(({ address }) => address === typo)
       ?.status;
   await expect.poll(standing).toBe("unknown");
-  const alice = await Person.arrive(ALICE, conversation.id);
+  return conversation;
+}
+
+test("an owner cannot leave a conversation to one who has no account", async () => {
+  const alice = await Person.arrive(ALICE, (await withAnAbsentOwner()).id);
+  await alice.reads("An invitation reached nobody");
+  await alice.choose("Conversation actions", "Leave conversation");
+  await alice.reads("Make someone else an owner before you leave");
+});
+
+test("a conversation returns to the list when its own domain refuses the departure", async () => {
+  const conversation = await withAnAbsentOwner();
+  const alice = await Person.arrive(ALICE);
+  // With this answer, the page would not even try.
+  await alice.page.route(/\/participants$/, (route) => route.abort());
+  await alice.page.goto(`/#/${conversation.id}`);
   const entry = alice.page.locator(`li:has(> a[href="#/${conversation.id}"])`);
   await entry.waitFor();
   await alice.choose("Conversation actions", "Leave conversation");

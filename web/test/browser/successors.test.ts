@@ -59,6 +59,7 @@ test("the app offers to carry on once the host has been away for long", async ()
   await bob.button("Continue on your own server").click();
   await bob.reads("Your copy may lack later edits from alpha.test.");
   await bob.reads("Your edits that are not saved yet are left out.");
+  expect(await bob.page.locator("dialog .kept-text").innerText()).toBe("A");
   await bob.page.getByRole("checkbox").first().uncheck();
   await bob.button("Continue").click();
   await bob.button("People: 2").waitFor();
@@ -67,4 +68,37 @@ test("the app offers to carry on once the host has been away for long", async ()
   await bob.point(0, "Plan");
   await bob.type(" B");
   await carol.sees("Plan B");
+});
+
+test("the dialog dates what is copied, and on another device shows the held text that is not", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Plan"));
+  const [laptop, phone] = [await Person.arrive(BOB, alice.id), await Person.arrive(BOB, alice.id)];
+  const wake = freeze(homeOf(ALICE).pids);
+  await laptop.page.clock.setSystemTime(new Date("2099-06-01"));
+  await laptop.composer.click();
+  await laptop.type("Later");
+  await laptop.choose("Conversation actions", "Continue in a new conversation");
+  expect(await laptop.page.getByText("Its last message changed").innerText()).not.toContain("2099");
+
+  await phone.choose("Conversation actions", "Continue in a new conversation");
+  await phone.page.locator("dialog .kept-text", { hasText: "Later" }).waitFor();
+  await inspectWideAndNarrow(phone, "successor-held");
+  wake();
+  await phone.hasStatus("Saved");
+});
+
+test("someone who has a conversation open is told that it has been continued", async () => {
+  const alice = await startConversation([BOB, CAROL], (edits) => edits.post("Plan"));
+  await startConversation([CAROL]);
+  const [bob, carol] = [await Person.arrive(BOB, alice.id), await Person.arrive(CAROL, alice.id)];
+  await bob.choose("Conversation actions", "Continue in a new conversation");
+  await bob.button("Continue").click();
+  await bob.reads("an earlier conversation");
+  await carol.reads(`${BOB} has continued this`);
+  await carol.choose("Conversation actions", "Continue in a new conversation");
+  const link = carol.page.getByRole("dialog").getByRole("link");
+  await link.waitFor();
+  await inspectWideAndNarrow(carol, "successor-exists");
+  await link.click();
+  await expect.poll(() => carol.conversation).toBe(bob.conversation);
 });

@@ -44,3 +44,18 @@ test("a hook for the open conversation posts to it from another domain", async (
   await carol.press("Escape");
   await expect.poll(() => carol.texts()).toContain("Disk full on db1");
 });
+
+test("a reader gets no hook", async () => {
+  const { id } = await startConversation([], (edits) => {
+    edits.setParticipant(CAROL, "reader");
+    edits.post("Notice");
+  });
+  const carol = await Person.arrive(CAROL, id);
+  await carol.choose("Conversation actions", "Add a hook or a token");
+  await carol.page.getByLabel("What the token is for").fill("Alerts");
+  await carol.page
+    .getByLabel("What it may do")
+    .selectOption("A hook that posts to this conversation");
+  await carol.button("Create token").click();
+  await carol.reads("you can only read this conversation");
+});

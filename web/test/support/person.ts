@@ -39,6 +39,7 @@ export class Person {
   /** Makes a cuttable person's server seem past its capacity. */
   gatherMs = 0;
   private readonly sockets = new Set<WebSocketRoute>();
+  private held: (() => void)[] | undefined;
 
   private constructor(
     readonly address: string,
@@ -232,6 +233,15 @@ export class Person {
     for (const socket of this.sockets) socket.send(Buffer.from(frameOf(kind)));
   }
 
+  /** What a cuttable person's server sends waits, until the returned function is called. */
+  holdIncoming(): () => void {
+    const held: (() => void)[] = (this.held = []);
+    return () => {
+      this.held = undefined;
+      for (const deliver of held) deliver();
+    };
+  }
+
   async screenshot(name: string): Promise<void> {
     await this.page.screenshot({
       path: `test-output/${name}.png`,
@@ -266,9 +276,12 @@ export class Person {
       // A socket that has lost a message stays dead, as a real one would.
       let alive = true;
       socket.onMessage((message) => (alive &&= this.linked) && server.send(message));
-      server.onMessage(
-        (message) => (alive &&= this.linked) && socket.send(askingToGather(message, this.gatherMs)),
-      );
+      server.onMessage((message) => {
+        const deliver = () =>
+          (alive &&= this.linked) && socket.send(askingToGather(message, this.gatherMs));
+        if (this.held) this.held.push(deliver);
+        else deliver();
+      });
       socket.onClose(() => {
         this.sockets.delete(socket);
         if (alive && this.linked) void server.close();

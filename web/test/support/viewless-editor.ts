@@ -53,7 +53,7 @@ export class ViewlessEditor {
     for (const command of commands)
       command(this.state, (tr) => {
         conversation.edit((edits) => {
-          new LocalEdits(edits, message, this.projection).apply(tr);
+          new LocalEdits(edits, message, this.projection).apply(tr, this.state.selection);
           this.history.record(edits.effects, joins);
           joins ||= edits.effects.length > 0;
         });

@@ -1,5 +1,6 @@
 // A refusal makes a new document, in which undo and typing go on from what is saved.
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { joinWithPrevious } from "../../src/app/editor/commands";
 import { FORMATS } from "../../src/app/editor/formats";
 import { FakeHost } from "../support/fake-host";
 import { settle, Tab } from "../support/tab";
@@ -91,8 +92,7 @@ test("the caret goes after the letters that a refused correction had backspaced"
   expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay rent");
 });
 
-// Known issue 46.3: the items do not say whether the key was Backspace or Delete.
-test.fails("the caret goes after a refused Backspace's letter, with nothing typed", async () => {
+test("the caret goes after a refused Backspace's letter, with nothing typed", async () => {
   const { conversation, message } = bob.tab;
   const caret = message.items.slice()["To do\nPay re".length];
   bob.at("rent", "end").run(backspace);
@@ -100,4 +100,28 @@ test.fails("the caret goes after a refused Backspace's letter, with nothing type
   await refuseBob();
   const position = bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head);
   expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay rent");
+});
+
+test("the caret stays before a refused Delete's letter", async () => {
+  const { conversation, message } = bob.tab;
+  const caret = message.items.slice()["To do\nPay re".length];
+  bob.at("ren", "end").run(({ tr, selection: { head } }, dispatch) => {
+    dispatch?.(tr.delete(head, head + 1));
+    return true;
+  });
+  conversation.moveCursor({ message, anchor: caret, head: caret });
+  await refuseBob();
+  const position = bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head);
+  expect(bob.tab.message.text.slice(0, position)).toBe("To do\nPay ren");
+});
+
+test("the caret stays in its line when a line that was backspaced comes back", async () => {
+  const { conversation, message } = bob.tab;
+  const caret = message.items.slice()["To d".length];
+  bob.at("Pay", "start").run(joinWithPrevious);
+  conversation.moveCursor({ message, anchor: caret, head: caret });
+  await refuseBob();
+  expect(bob.tab.message.items.visiblePositionAfter(conversation.interruptedAt?.head)).toBe(
+    "To do".length,
+  );
 });

@@ -89,7 +89,10 @@ export class Inbox {
   async choose(id: string, choices: Choices, version: number): Promise<void> {
     if (choices.markedUnread) this.keptUnread.add(id);
     await this.marking.get(id)?.catch(() => undefined);
-    await this.api.choose(id, choices, version);
+    await this.api.choose(id, choices, version).catch((error: unknown) => {
+      if (choices.markedUnread) this.keptUnread.delete(id);
+      throw error;
+    });
     this.refresh();
   }
 
@@ -111,6 +114,11 @@ export class Inbox {
 
   entry(id: string): InboxEntry | undefined {
     return this.view.peek()?.entries.find((entry) => entry.id === id);
+  }
+
+  /** The ids of the latest conversations with this title. */
+  titled(title: string): string[] {
+    return this.latest.filter((entry) => (entry.title ?? "") === title).map(({ id }) => id);
   }
 
   /** Those whom the list, searched or not, has in a conversation. They may not be everyone. */
@@ -178,8 +186,8 @@ export class Inbox {
         partial: page.partial,
       };
       this.error.value = undefined;
-      this.loads.notify(page.conversations);
       if (!this.isNarrowed) this.latest = page.conversations;
+      this.loads.notify(page.conversations);
       if (this.isNarrowed || page.next) this.unlisted.request();
       else this.allUnread.value = page.conversations.filter(isUnread).map(({ id }) => id);
     } catch (error) {

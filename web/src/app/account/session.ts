@@ -25,6 +25,9 @@ import { endSignIn } from "./sign-outs";
 import { TypingStatus } from "./typing-status";
 import { listUndone } from "./undone";
 
+/** The server does not announce a new name. */
+const PROFILE_GAP_MS = 120_000;
+
 /** Everything that belongs to the account that this tab uses. */
 export class Session {
   readonly address: string;
@@ -102,6 +105,10 @@ export class Session {
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
+    const reloadProfile = () => document.hidden || void loadProfile(this.api);
+    const timer = setInterval(reloadProfile, PROFILE_GAP_MS);
+    signal.addEventListener("abort", () => clearInterval(timer));
+    addEventListener("focus", reloadProfile, { signal });
     const isAtRisk = () => this.typing.atRisk;
     addEventListener("beforeunload", (event) => isAtRisk() && event.preventDefault(), { signal });
     this.inbox.refresh();

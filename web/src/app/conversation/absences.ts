@@ -25,6 +25,11 @@ export function absencesIn(conversation: Conversation): Map<string, Absence> {
   );
 }
 
+/** Someone whose server is only out of reach still counts. */
+export function isPresent(absence: Absence | undefined): boolean {
+  return absence === undefined || absence === "unreachable";
+}
+
 export function describeAbsence(address: string, absence: Absence): string {
   return {
     unknown: "No such account",

@@ -34,6 +34,23 @@ export function parseAddresses(input: string): { addresses: string[]; error?: st
   return { addresses: [], error };
 }
 
+/** Reads one address or domain. A word without a dot is more likely a name, unless it is a `known` domain. */
+export function parseBlocked(
+  input: string,
+  known: readonly string[],
+): { target: string } | { error: string } {
+  const text = input.trim();
+  const { addresses } = parseAddresses(text);
+  const anyone = canonical(`anyone@${text.replace(/^@/, "").toLowerCase()}`);
+  const domain = domainOf(anyone);
+  if (addresses[0] && addresses.length === 1) return { target: addresses[0] };
+  if (isAddress(anyone) && (domain.includes(".") || known.includes(domain)))
+    return { target: domain };
+  return {
+    error: `“${text}” is not an address or a domain. Write it like name@example.org, or example.org.`,
+  };
+}
+
 /**
  * Says what is wrong with the first address of this domain that nobody has. A server that does not
  * answer holds nothing up: the host checks again.

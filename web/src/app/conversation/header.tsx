@@ -24,6 +24,7 @@ import { confirmThen, openDialog } from "../ui/dialog";
 import { Menu } from "../ui/menu";
 import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
+import { absencesIn, isPresent } from "./absences";
 import { HereNow } from "./here-now";
 import { isGone, plainText } from "./outline";
 import { PeopleDialog, peopleOf } from "./people-dialog";
@@ -31,6 +32,7 @@ import { parentOf } from "./private-replies";
 import { useChoices } from "./reading";
 import type { Stage } from "./stage";
 import { SaveStatus } from "./status";
+import { SuccessorBanner } from "./successors";
 import { Title } from "./title";
 import { useLive } from "./use-changes";
 import { save } from "../files/saving";
@@ -154,6 +156,7 @@ export function Banners({ stage, conversation }: { stage: Stage; conversation: C
         </p>
       )}
       <OriginBanner attributes={attributes} />
+      <SuccessorBanner conversation={conversation} />
       {summary && !isGone(summary) && (
         <button class="banner" onClick={() => stage.reveal(summary.id)}>
           <Pin /> <b>Summary</b>{" "}
@@ -177,7 +180,10 @@ async function download(
 
 function leave({ address, inbox }: Session, conversation: Conversation): void {
   const others = [...peopleOf(conversation)].filter(([other]) => other !== address);
-  const owners = others.filter(([, role]) => role === "owner");
+  const absences = absencesIn(conversation);
+  const owners = others.filter(
+    ([other, role]) => role === "owner" && isPresent(absences.get(other)),
+  );
   // An invitation may yet be refused, and the departure would then close the conversation for good.
   if (others.length > 0 && !owners.some(([owner]) => conversation.document?.lists(owner))) {
     toast(
@@ -196,14 +202,5 @@ function leave({ address, inbox }: Session, conversation: Conversation): void {
       conversation.edit((edits) => edits.removeParticipant(address));
     inbox.drop(conversation.id);
     navigate({});
-    // On a phone the inbox shows only once the page has changed.
-    addEventListener(
-      "hashchange",
-      () =>
-        setTimeout(() =>
-          document.querySelector<HTMLElement>(".inbox-tabs [aria-pressed=true]")?.focus(),
-        ),
-      { once: true },
-    );
   });
 }

@@ -68,9 +68,8 @@ export function useInvitation(session: Session, conversation: Conversation) {
   const check = async (invitation: Invitation) => {
     const { addresses } = invitation;
     const mistake = findMistake(session, addresses);
-    const outsider = findOutsider(session, conversation, addresses).then((address) => {
-      invitation.isVouched = !address;
-      const reason = address && `${address} is not in the conversation that this replies to.`;
+    const outsider = findOutsider(session, conversation, addresses).then((reason) => {
+      invitation.isVouched = !reason;
       if (reason !== invitation.stored?.reason) store(invitation, reason);
       return reason;
     }, describe);

@@ -1,4 +1,4 @@
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import type { Place } from "../../client";
 import { placeIn } from "../../client/session/presence";
 import { linkAtSelection, setLink } from "../editor/link-commands";
@@ -25,18 +25,8 @@ function selectionOn({ document }: Stage, { place: old }: MessageEditor): Place 
   return isLost ? undefined : place;
 }
 
-/** A dialog gives the focus back to the element that had it, which a later stage does not have. */
-function returnCaret(stage: Stage, editor: MessageEditor): void {
-  const { current } = stage;
-  if (current === stage || !current.canEdit()) return;
-  if ([...current.editors.values()].some(({ view }) => view.hasFocus())) return;
-  const place = placeIn(current.document, editor.place);
-  if (place) current.resume(place.message, place);
-}
-
 function LinkDialog({ stage, editor, href }: Props) {
   const [error, setError] = useState<string>();
-  useLayoutEffect(() => () => returnCaret(stage, editor), [stage, editor]);
   const finish = (link: string | undefined) => {
     const { current } = stage;
     const place = current === stage ? editor.place : selectionOn(current, editor);

@@ -1,6 +1,7 @@
 import { ArrowDown } from "lucide-preact";
 import { render } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { focusLosses } from "../ui/dialog";
 import { VirtualList } from "../ui/virtual-list";
 import { MessageRow, rowProps } from "./message-row";
 import type { Row } from "./outline";
@@ -37,6 +38,10 @@ export function MessageList({ stage }: { stage: Stage }) {
     const leaving = new AbortController();
     const { signal } = leaving;
     addEventListener("keydown", (event) => stage.undoing.handleKey(event), { signal });
+    signal.addEventListener(
+      "abort",
+      focusLosses.subscribe(() => stage.resumeAfterDialog()),
+    );
     // Ahead of the listener that stores what is unsent.
     addEventListener("pagehide", () => stage.actions.sweep(), { signal, capture: true });
     return () => {

@@ -108,7 +108,7 @@ export function MessageRow(props: RowProps) {
         </div>
       )}
       {stage.privateReplies.value.get(message.id)?.map((entry) => (
-        <PrivateReply key={entry.id} entry={entry} />
+        <PrivateReply key={entry.id} entry={entry} stage={stage} />
       ))}
     </article>
   );
@@ -197,11 +197,12 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
   );
 }
 
-function PrivateReply({ entry }: { entry: InboxEntry }) {
+function PrivateReply({ entry, stage }: { entry: InboxEntry; stage: Stage }) {
+  const people = entry.participants.map(({ address }) => address);
   return (
     <a class="private-reply" href={hrefOf({ conversation: entry.id })}>
       <Lock />
-      <b>Private: {listOfPeople(entry.participants.map(({ address }) => address))}</b>
+      <b>Private: {listOfPeople(people, [...people, ...stage.participants()])}</b>
       <span>{entry.snippet}</span>
       {entry.unread > 0 && <span class="badge">{entry.unread}</span>}
     </a>

@@ -108,7 +108,7 @@ export class Outline {
       : parent.visiblePositionAfter(draft?.left);
     const text = parent
       .slice(Math.max(0, end - QUOTE_ITEMS), end)
-      .map((item) => item.char)
+      .map(wordsOf)
       .join("");
     const start = text.lastIndexOf(LINE_MARKER) + 1;
     const line = text.slice(start).replaceAll(ANCHOR_MARKER, "");
@@ -126,6 +126,11 @@ export function isGone(message: Message): boolean {
 /** Its words, or else the names of its files. */
 export function plainText(message: Message): string {
   return message.text.replaceAll(ANCHOR_MARKER, "").trim() || fileNames(message);
+}
+
+function wordsOf({ char, attributes }: Item): string {
+  const file = char === ANCHOR_MARKER && fileOf(attributes);
+  return file ? `[${file.name}]` : char;
 }
 
 function fileNames({ items }: Message): string {

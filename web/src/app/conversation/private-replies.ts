@@ -1,6 +1,6 @@
-import type { Conversation } from "../../client";
+import { type Conversation, HttpError } from "../../client";
 import type { Session } from "../account/session";
-import { isPassing, isUnanswered } from "../ui/explanations";
+import { isUnanswered } from "../ui/explanations";
 import { parseParent, type Route } from "../shell/route";
 
 /**
@@ -16,7 +16,7 @@ export function parentOf({ inbox }: Session, conversation: Conversation): Route 
 }
 
 /**
- * The first of these people who is not in the conversation that a private reply answers. The
+ * Says why these people cannot join, unless all are in the conversation that a private reply answers. The
  * attribute counts here even where the server lists no parent, as it does while someone's invitation
  * to the parent is on its way.
  */
@@ -29,11 +29,14 @@ export async function findOutsider(
   if (!parent) return undefined;
   try {
     const { participants } = await session.api.participants(parent);
-    return addresses.find((address) => !participants.some((it) => it.address === address));
+    const outsider = addresses.find(
+      (address) => !participants.some((it) => it.address === address),
+    );
+    return outsider && `${outsider} is not in the conversation that this replies to.`;
   } catch (error) {
-    const isOrdinary = !isPassing(error) && !parentOf(session, reply);
-    if (isOrdinary || (isUnanswered(error) && knowsNoOutsider(session, reply, addresses)))
-      return undefined;
+    if (error instanceof HttpError && error.status === 404)
+      return "You are not in the conversation that this replies to, so you cannot add anyone.";
+    if (isUnanswered(error) && knowsNoOutsider(session, reply, addresses)) return undefined;
     throw error;
   }
 }

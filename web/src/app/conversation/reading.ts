@@ -62,6 +62,9 @@ export function useStartingPoint(
     const search = findUnread(stage, conversation).then((found) => {
       stage.newsPlaces = found?.places;
       revealFirstNew();
+      const isUnguided =
+        !stage.active.value && !interrupted && (!target || found?.news.has(target));
+      if (found?.calling && isUnguided) stage.revealNews(found.calling);
       stage.signposts.addNews(found ?? { news: new Map() });
       return found !== undefined;
     });
@@ -80,7 +83,9 @@ async function findUnread(stage: Stage, { id, version }: Conversation): Promise<
         // What was there before a first visit is no news, unless it calls for the visitor.
         const { mention } =
           inbox.entry(id) ?? (await stage.session.api.attention(id).catch(() => undefined)) ?? {};
-        return { news: new Map(mention && [[mention.message, mention.version - 1]]) };
+        const news = new Map(mention && [[mention.message, mention.version - 1]]);
+        const calling = mention?.everyone ? lastToCall(stage) : undefined;
+        return { news: calling ? news.set(calling, 0) : news, calling };
       }
       const found = await newsAfter(stage, id, readVersion);
       stage.unread.value = new Set(found.news.keys());
@@ -90,6 +95,12 @@ async function findUnread(stage: Stage, { id, version }: Conversation): Promise<
       await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
     }
   }
+}
+
+function lastToCall({ document, author }: Stage): number | undefined {
+  return document.messages.findLast(({ runs }) =>
+    runs.some(({ attributes }) => attributes.get("mention") === author),
+  )?.id;
 }
 
 function newsAfter({ session, document }: Stage, conversation: string, version: number) {

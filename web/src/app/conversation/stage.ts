@@ -9,9 +9,11 @@ import {
   type Peer,
   type Place,
 } from "../../client";
+import { placeIn } from "../../client/session/presence";
 import type { Session } from "../account/session";
 import type { Action } from "../editor/formats";
 import { carryHistories, type EditorHost, type MessageEditor } from "../editor/message-editor";
+import { hasDialog } from "../ui/dialog";
 import { firstMatch } from "../ui/highlight";
 import { nameAmong } from "../ui/names";
 import { announce, toastError } from "../ui/toasts";
@@ -51,6 +53,8 @@ export class Stage implements EditorHost {
   private successor: Stage | undefined;
   /** The last stage, if it had the caret, until that has been put back. */
   private interrupted: Stage | undefined;
+  /** Where the caret was, on an earlier stage, when the dialog that is open took the focus. */
+  private underDialog: { stage: Stage; place: Place } | undefined;
   /** Set while the caret is being put back into a message. */
   private resumed: Message | undefined;
   private shownOutline = "";
@@ -92,6 +96,8 @@ export class Stage implements EditorHost {
     carryHistories(previous.document, this.document);
     if ([...previous.editors.values()].some(({ view }) => view.hasFocus()))
       this.interrupted = previous;
+    const place = previous.active.peek()?.editor.place;
+    if (hasDialog()) this.underDialog = place ? { stage: previous, place } : previous.underDialog;
   }
 
   /** Lets someone who was typing on the last stage go on: in the same message, or else in its thread. */
@@ -104,6 +110,16 @@ export class Stage implements EditorHost {
     const place = this.conversation?.interruptedAt;
     if (message) this.resume(message, place?.message === message ? place : undefined);
     else if (lastUsed) this.actions.writeAgain(lastUsed, previous);
+  }
+
+  /** A dialog gives the focus back to the element that had it, which a later stage does not have. */
+  resumeAfterDialog(): void {
+    const { underDialog } = this;
+    this.underDialog = undefined;
+    if (!underDialog || !this.canEdit()) return;
+    const place = placeIn(this.document, underDialog.place);
+    if (place) this.resume(place.message, place);
+    else this.actions.writeAgain(underDialog.place.message, underDialog.stage);
   }
 
   /** As `focus`, even if someone has deleted the message. */
@@ -227,6 +243,7 @@ export class Stage implements EditorHost {
     this.active.value = { editor, state: editor.view.state };
     if (this.lastUsed !== editor.message) this.undoing.movedOn();
     this.lastUsed = editor.message;
+    this.underDialog = undefined;
     this.used(editor, false);
     if (previous && previous !== editor) this.actions.tidyAfterClick(previous.message);
   }

@@ -11,6 +11,7 @@ import { absencesIn, describeAbsence, useParticipantList } from "./absences";
 import { useLive } from "./use-changes";
 import { openDialog } from "../ui/dialog";
 import { SuccessorDialog } from "./successor-dialog";
+import { useSuccessor } from "./successors";
 
 const MAX_NAMED = 3;
 /** Longer than any failover. */
@@ -51,7 +52,8 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   const { host, access, deferral } = conversation;
   const catchingUp = useLasting(host.state === "catchingUp");
   const isLongAway = useLasting(host.state === "unreachable", LONG_ABSENCE_MS);
-  const offer = access === "open" && (
+  const successor = useSuccessor(conversation);
+  const offer = access === "open" && !successor && (
     <button
       class="button"
       onClick={() => openDialog(<SuccessorDialog conversation={conversation} />)}

@@ -1,14 +1,17 @@
 import { useRef, useState } from "preact/hooks";
 import { type Conversation, hostOf, type Role } from "../../client";
 import { useSession } from "../account/session";
+import { KeptText } from "../shell/kept-text";
 import { navigate } from "../shell/route";
 import { Address } from "../ui/controls";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { describe, isUnanswered } from "../ui/explanations";
 import { fullTime } from "../ui/times";
-import { absencesIn } from "./absences";
+import { absencesIn, isPresent } from "./absences";
 import { parseAddresses } from "./addresses";
 import { PeopleField } from "./people-field";
+import { SuccessorBanner } from "./successors";
+import { useLive } from "./use-changes";
 
 interface Props {
   readonly conversation: Conversation;
@@ -18,8 +21,18 @@ interface Props {
 }
 
 export function SuccessorDialog({ conversation, newcomers = "", role = "editor" }: Props) {
-  const { api, client, address: me, inbox } = useSession();
+  const { api, client, address: me, inbox, held } = useSession();
+  useLive(conversation);
   const { id, document, host, saveState } = conversation;
+  const heldHere = held.all.value.filter((it) => it.conversation === id);
+  const leftOut = [
+    conversation.earlierTyping(),
+    conversation.unsavedTyping(),
+    ...heldHere.map(({ text }) => text),
+  ]
+    .map((text) => text.trim())
+    .filter(Boolean)
+    .join("\n\n");
   const [error, setError] = useState<string>();
   const [isBusy, setBusy] = useState(false);
   /** A try that got no answer is repeated under its name, so it makes no second conversation. */
@@ -27,12 +40,11 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
   const roles = document?.participants ?? new Map<string, Role>();
   const absences = absencesIn(conversation);
   const present = [...roles.keys()].filter(
-    (address) => address !== me && (absences.get(address) ?? "unreachable") === "unreachable",
+    (address) => address !== me && isPresent(absences.get(address)),
   );
-  const lastMs = (document?.messages ?? []).reduce(
-    (last, { timeMs, changedMs }) => Math.max(last, timeMs, changedMs),
-    0,
-  );
+  const lastMs = (document?.messages ?? [])
+    .filter((message) => !document?.awaitsMessage(message))
+    .reduce((last, { timeMs, changedMs }) => Math.max(last, timeMs, changedMs), 0);
 
   const submit = (field: (name: string) => string) => {
     const { addresses, error } = parseAddresses(field("people"));
@@ -63,16 +75,18 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
           Your own server will host it, with the present text and files but none of the history.
           This conversation stays as it is.
         </p>
+        <SuccessorBanner conversation={conversation} />
         {host.state !== "live" && (
           <p class="notice warning">
             Your copy may lack later edits from {hostOf(id)}.
             {lastMs > 0 && ` Its last message changed on ${fullTime(lastMs)}.`}
           </p>
         )}
-        {(saveState !== "saved" || conversation.earlierTyping() !== "") && (
-          <p class="notice warning">
-            Your edits that are not saved yet are left out. You can still copy them from here.
-          </p>
+        {(saveState !== "saved" || heldHere.length > 0) && (
+          <div class="notice warning">
+            Your edits that are not saved yet are left out.
+            <KeptText text={leftOut} />
+          </div>
         )}
         {present.length > 0 && (
           <div class="group-members">

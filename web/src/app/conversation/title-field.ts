@@ -3,6 +3,9 @@
 /** Someone who has typed this lately is taken to be typing still. */
 export const TITLE_PAUSE_MS = 3000;
 
+/** A larger change is not a key, nor the few that fit a frame. */
+const KEYS_CHARS = 3;
+
 /** What a text field holds, and what is selected in it. */
 export interface Field {
   readonly value: string;
@@ -28,6 +31,41 @@ export function withTitle(field: Field, title: string): Field {
   const from = field.from < change.from ? field.from : after(field.from);
   const to = field.to > change.to ? after(field.to) : Math.min(field.to, change.from);
   return { value, from, to: Math.max(from, to) };
+}
+
+/** Repeats a key that changed `before` to `after`, at the caret of a field with other text around it. */
+export function retyped(before: Field, after: Field, other: Field): Field {
+  if (before.value === other.value) return after;
+  // What follows the caret is as it was, even where the key repeats its first letter.
+  const to = after.to + before.value.length - after.value.length;
+  const from = Math.min(changeOf(before.value, after.value).from, to, after.to);
+  const text = after.value.slice(from, after.to);
+  const moved = (offset: number) => Math.max(0, offset + other.to - before.to);
+  const value = other.value.slice(0, moved(from)) + text + other.value.slice(moved(to));
+  return { value, from: moved(after.from), to: moved(after.to) };
+}
+
+/**
+ * Whether a title's writer had seen `own`, and not only one of the `stages` by which it was typed. If so,
+ * it is nearest to `own`, or keeps some of that typing and puts other words for the rest.
+ */
+export function buildsOn(title: string, own: string, stages: readonly string[]): boolean {
+  const distance = (old: string) => {
+    const { from, to } = changeOf(old, title);
+    return 2 * (to - from) + title.length - old.length;
+  };
+  const { from, to } = changeOf(own, title);
+  const rewords =
+    own[from - 1] === " " &&
+    from > changeOf(stages[0] ?? own, own).from + 1 &&
+    to - from + title.length - own.length > KEYS_CHARS &&
+    stages.every((stage) => distance(stage) > KEYS_CHARS);
+  return rewords || stages.every((stage) => distance(own) <= distance(stage));
+}
+
+export function onlyAdds(title: string, old: string): boolean {
+  const { from, to } = changeOf(old, title);
+  return from === to || title.includes(old);
 }
 
 /** The part of `old` that differs. */

@@ -3,12 +3,13 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Conversation, LocalDocument } from "../../client";
 import { titleOf } from "../ui/names";
 import { toast } from "../ui/toasts";
-import { type Field, stored, TITLE_PAUSE_MS, withTitle } from "./title-field";
+import { type Field, onlyAdds, retyped, stored, TITLE_PAUSE_MS } from "./title-field";
+import { TitleIntake } from "./title-intake";
 import { useLive } from "./use-changes";
 
 const MAX_TITLE_LENGTH = 200;
-/** A title that changed this lately may be half typed, and so is nothing to type on in. */
-const SETTLE_MS = 1000;
+/** The inputs that act wherever the caret is by then. */
+const AT_CARET = /^(insert(Text|CompositionText|FromPaste)|delete(Content|Word))/;
 
 /** The title that this page saved last. */
 interface Own {
@@ -22,8 +23,7 @@ interface Own {
 }
 
 /**
- * Each keystroke saves the whole title, and the later of two stands. Typing on in someone else's would
- * mix the two. So the field of whoever is typing stays their own, and they are told if it does not stand,
+ * Each keystroke saves the whole title, and the later of two stands. Whoever is typing is told if theirs does not stand,
  * or stands in the place of another: its writer may be a program, or have left.
  */
 export function Title({ conversation }: { conversation: Conversation }) {
@@ -32,11 +32,13 @@ export function Title({ conversation }: { conversation: Conversation }) {
   const own = useRef<Own>(undefined);
   /** Set when someone else's title replaces what is being typed, until the person types or leaves. */
   const isContested = useRef(false);
-  /** Changing the field would end a composition. */
-  const isComposing = useRef(false);
+  const [intake] = useState(() => new TitleIntake());
+  /** Changing the field would end a composition, so this stands in for it meanwhile. */
+  const composed = useRef<Field>(undefined);
+  const beforeKey = useRef<Field>(undefined);
+  const overruled = useRef(conversation.document?.overruled.get("title"));
   /** Words dragged to another field are copied, and only those dropped here are moved. */
   const isDroppedHere = useRef(false);
-  const latest = useRef({ title: "", timeMs: 0 });
   /** The title that the field's text goes on from. */
   const base = useRef<{ title: string; document: Own["document"] }>(undefined);
   const pause = useRef<ReturnType<typeof setTimeout>>(undefined);
@@ -53,17 +55,27 @@ export function Title({ conversation }: { conversation: Conversation }) {
     const mine = own.current;
     const hasFocus = input === document.activeElement;
     const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - Date.now() : 0;
-    if (title !== latest.current.title) latest.current = { title, timeMs: performance.now() };
-    const waitMs = Math.max(typingMs, latest.current.timeMs + SETTLE_MS - performance.now());
     const isLost = mine !== undefined && !holds(title, mine);
     setReplaced(isLost ? mine.title : undefined);
-    isContested.current = hasFocus && isLost && (isContested.current || typingMs > 0);
     clearTimeout(pause.current);
-    if (!hasFocus) input.value = title;
-    else if (waitMs > 0) pause.current = setTimeout(show, waitMs);
-    else if (!isContested.current && !isComposing.current)
-      write(input, withTitle(read(input), title));
-    if (stored(input.value) === stored(title))
+    if (typingMs > 0) pause.current = setTimeout(show, typingMs);
+    else intake.paused();
+    let text = composed.current ?? read(input);
+    const theirs = conversation.document?.overruled.get("title");
+    if (mine && theirs && theirs !== overruled.current && theirs.value !== mine.title) {
+      own.current = { ...mine, overwritten: theirs.value };
+      if (typingMs > 0) text = intake.crossed(text);
+    }
+    overruled.current = theirs;
+    isContested.current &&= hasFocus && isLost;
+    if (hasFocus && !isContested.current) text = intake.offered(text, title);
+    isContested.current ||= isLost && intake.isApart;
+    if (!hasFocus) {
+      intake.left();
+      input.value = title;
+    } else if (composed.current) composed.current = text;
+    else write(input, text);
+    if (!hasFocus || stored(text.value) === stored(title))
       base.current = { title, document: conversation.document };
     if (!isLost && typingMs <= 0 && title !== mine?.title) own.current = undefined;
     setOverwritten(isLost ? undefined : own.current?.overwritten);
@@ -79,6 +91,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
     if (!conversation.canEdit && field.current) field.current.value = before;
     if (conversation.canEdit && title !== before)
       conversation.edit((edits) => edits.setAttribute("title", title));
+    base.current = { title, document: conversation.document };
     const overwritten = theirs === title ? undefined : theirs;
     own.current = {
       title,
@@ -89,14 +102,25 @@ export function Title({ conversation }: { conversation: Conversation }) {
     };
     show();
   };
+  const typed = (input: HTMLInputElement) => {
+    const after = read(input);
+    const before = beforeKey.current ?? after;
+    const text = composed.current ? retyped(before, after, composed.current) : after;
+    intake.typed(composed.current ?? before, text);
+    composed.current &&= text;
+    save(stored(text.value), unseen());
+  };
   const keepTheirs = () => {
     own.current = undefined;
     show();
   };
-  const restore = (title: string) => {
+  const use = (title: string) => {
     // Safari leaves the caret in the field when a button is clicked.
     if (field.current) field.current.value = title;
     save(title);
+  };
+  const restore = (title: string) => {
+    use(title);
     keepTheirs();
   };
   return (
@@ -111,6 +135,9 @@ export function Title({ conversation }: { conversation: Conversation }) {
           readOnly={!conversation.canEdit}
           onBeforeInput={(event) => {
             const input = event.currentTarget;
+            // A title may have come since the last frame.
+            if (AT_CARET.test(event.inputType)) show();
+            beforeKey.current = read(input);
             // The page has one undo stack, so Ctrl+Z in another field can reach this one.
             if (event.inputType.startsWith("history") && input !== document.activeElement)
               event.preventDefault();
@@ -121,10 +148,13 @@ export function Title({ conversation }: { conversation: Conversation }) {
           }}
           onDragStart={() => (isDroppedHere.current = false)}
           onDrop={() => (isDroppedHere.current = true)}
-          onInput={({ currentTarget }) => save(stored(currentTarget.value), unseen())}
+          onInput={({ currentTarget }) => typed(currentTarget)}
           onBlur={show}
-          onCompositionStart={() => (isComposing.current = true)}
-          onCompositionEnd={() => (isComposing.current = false)}
+          onCompositionStart={({ currentTarget }) => (composed.current = read(currentTarget))}
+          onCompositionEnd={({ currentTarget }) => {
+            if (composed.current) write(currentTarget, composed.current);
+            composed.current = undefined;
+          }}
           onKeyDown={({ key, isComposing, currentTarget }) => {
             if ((key === "Enter" || key === "Escape") && !isComposing) currentTarget.blur();
           }}
@@ -140,7 +170,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
             <button class="button" onClick={keepTheirs}>
               Keep theirs
             </button>
-            <button class="button" onClick={() => save(replaced)}>
+            <button class="button" onClick={() => use(replaced)}>
               Use mine
             </button>
           </Choice>
@@ -189,8 +219,8 @@ function Choice(props: {
 /** Whether a title has all of one's own, and has not brought back what one deleted last. */
 function holds(title: string, own: Own): boolean {
   return (
-    title.includes(own.title) &&
-    !(own.before !== own.title && own.before.includes(own.title) && title.includes(own.before))
+    onlyAdds(title, own.title) &&
+    !(own.before !== own.title && onlyAdds(own.before, own.title) && onlyAdds(title, own.before))
   );
 }
 

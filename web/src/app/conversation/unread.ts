@@ -18,6 +18,8 @@ export interface Found {
   readonly news: News;
   /** In messages that the reader knew: how many items, deleted ones too, stand before the news. */
   readonly places?: ReadonlyMap<number, number>;
+  /** On a first visit: a message that calls the reader by name, before a later mention of everyone. */
+  readonly calling?: number;
   /** The last version that was read, if there are more. Later news has it for its own. */
   readonly guessedFrom?: number;
 }

@@ -66,6 +66,7 @@ export class LocalEdits {
       this.message,
       later.reduce((sum, { slice }) => sum + slice.size, 0),
     );
+    if (selection?.empty) this.noteBackspace(tr, selection.head);
     const typedOver = tr.getMeta("uiEvent") === "input" ? selection : undefined;
     tr.steps.forEach((step, i) => {
       const before = tr.docs[i] ?? tr.before;
@@ -85,6 +86,12 @@ export class LocalEdits {
     });
     // A marker that comes first in a message describes the first line, so an empty one needs its own.
     if (this.hasOwnMarkerAt(1)) this.markerOfLineAt(0);
+  }
+
+  private noteBackspace({ before, doc, selection: { head } }: Transaction, caret: number): void {
+    if (head >= caret || caret - head !== before.content.size - doc.content.size) return;
+    for (const item of this.projection.itemsBetween(head, caret))
+      this.message.items.backspaced.add(item);
   }
 
   /**

@@ -15,9 +15,12 @@ interface Subject extends Choices {
 export function attentionItems(inbox: Inbox, subject: Subject): (MenuItem | false)[] {
   const { id, version, muted, archived, markedUnread } = subject;
   const choose = (choices: Choices, done: string) => () => {
+    const wasOpen = route.peek().conversation === id;
     const putsAway = choices.archived === true || choices.markedUnread === true;
-    if (putsAway && route.peek().conversation === id) navigate({});
-    inbox.choose(id, choices, version).then(() => toast(done), toastError);
+    inbox.choose(id, choices, version).then(() => {
+      if (putsAway && route.peek().conversation === id && wasOpen) navigate({});
+      toast(done);
+    }, toastError);
   };
   const until = muted ? "mentions you by name" : "writes in it";
   return [

@@ -1,12 +1,14 @@
 import { useEffect, useState } from "preact/hooks";
+import { domainOf } from "../../client";
 import { useSession } from "../account/session";
+import { parseBlocked } from "../conversation/addresses";
 import { onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted } from "../ui/dialog";
 import { describe } from "../ui/explanations";
 
 /** `offered` are people whom the user may be about to block. */
 export function BlocksDialog({ offered = [] }: { offered?: readonly string[] }) {
-  const { api } = useSession();
+  const { api, inbox } = useSession();
   const [blocked, setBlocked] = useState<readonly string[]>([]);
   // An unblocked one keeps its row, so that no other moves under the pointer.
   const [rows, setRows] = useState(offered);
@@ -22,9 +24,11 @@ export function BlocksDialog({ offered = [] }: { offered?: readonly string[] }) 
       .then(show, (failure: unknown) => setError(describe(failure)));
   };
   useEffect(() => reloadAfter(), []);
-  const add = submitted((field, form) =>
-    reloadAfter(api.setBlocked(field("target"), true).then(() => form.reset())),
-  );
+  const add = submitted((field, form) => {
+    const parsed = parseBlocked(field("target"), inbox.people().map(domainOf));
+    if ("error" in parsed) setError(parsed.error);
+    else reloadAfter(api.setBlocked(parsed.target, true).then(() => form.reset()));
+  });
   return (
     <Dialog title="Blocked invitations">
       <p class="note">
@@ -52,6 +56,7 @@ export function BlocksDialog({ offered = [] }: { offered?: readonly string[] }) 
           return (
             <li key={target}>
               <span class="grow">
+                {!target.includes("@") && "Everyone at "}
                 {target} <small>{isBlocked ? "Blocked" : "Not blocked"}</small>
               </span>
               <button

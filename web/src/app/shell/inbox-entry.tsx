@@ -15,7 +15,6 @@ import { hrefOf, isBeingRead, route } from "./route";
 export function Entry({ entry, query }: { entry: InboxEntry; query: string }) {
   const session = useSession();
   const { inbox } = session;
-  if (session.errands.has("dismiss", entry.id)) return null;
   const waits = !isBeingRead(entry.id);
   const invited = waits && entry.newGuest;
   const mention = waits && !query ? entry.mention : undefined;

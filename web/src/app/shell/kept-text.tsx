@@ -22,7 +22,7 @@ export function KeptText({
       <div class="buttons">
         {children}
         {text && (
-          <button class="button primary" onClick={() => copyText(text)}>
+          <button type="button" class="button primary" onClick={() => copyText(text)}>
             Copy text
           </button>
         )}

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { loadProfile, profile } from "../account/names";
 import { useSession } from "../account/session";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
@@ -7,6 +7,7 @@ import { describe } from "../ui/explanations";
 export function NameDialog() {
   const { api } = useSession();
   const [error, setError] = useState<string>();
+  useEffect(() => void loadProfile(api), []);
   const submit = (field: (name: string) => string) =>
     void api
       .rename(field("name"))

@@ -55,7 +55,9 @@ export function PasswordDialog() {
           New password again
           <input name="again" type="password" autocomplete="new-password" required />
         </label>
-        <p class="note">This signs out your other browsers, and ends your programs’ tokens.</p>
+        <p class="note">
+          This signs out your other browsers, and ends your programs’ tokens and your hooks.
+        </p>
       </DialogForm>
     </Dialog>
   );

@@ -16,7 +16,7 @@ import {
 } from "lucide-preact";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { accounts, switchTo } from "../account/accounts";
-import { INBOX_TABS, type InboxTab } from "../account/inbox";
+import { INBOX_TABS, type InboxTab, type InboxView } from "../account/inbox";
 import { profile } from "../account/names";
 import { type Session, useSession } from "../account/session";
 import { NotificationsDialog } from "../alerts/notifications-dialog";
@@ -35,6 +35,7 @@ import { unreadConversations } from "./page-title";
 import { PasswordDialog } from "./password-dialog";
 import { RefusedDialog } from "./refused-dialog";
 import { isBeingRead, navigate, route } from "./route";
+import { useRowFocus } from "./row-focus";
 import { ShortcutsDialog } from "./shortcuts";
 import { signOut } from "./sign-out";
 import { useSteadyOrder } from "./steady-order";
@@ -47,6 +48,13 @@ const NOTHING: Readonly<Record<InboxTab, string>> = {
   Mentions: "No unread mentions.",
   Archived: "Nothing is archived.",
 };
+
+function whyEmpty({ query, tab }: InboxView): string {
+  if (!query) return NOTHING[tab];
+  return tab === "All"
+    ? `Nothing matches “${query}”.`
+    : `Nothing under ${tab} matches “${query}”. Choose All to search everything.`;
+}
 
 /** The arrow keys go from row to row, and Tab reaches the buttons. */
 function moveInList(event: KeyboardEvent): void {
@@ -71,7 +79,12 @@ export function Sidebar() {
       view?.query ?? "",
     ),
   );
-  const { entries, ...steadying } = useSteadyOrder(view);
+  const { entries: listed, ...steadying } = useSteadyOrder(view);
+  const entries = listed.filter(({ id }) => !session.errands.has("dismiss", id));
+  useRowFocus(
+    list,
+    entries.map(({ id }) => id),
+  );
   const searching =
     view &&
     (view.query !== inbox.query.value.trim() || view.tab !== inbox.tab.value) &&
@@ -128,11 +141,7 @@ export function Sidebar() {
               </button>
             </li>
           )}
-          {view?.entries.length === 0 && (
-            <li class="note">
-              {view.query ? `Nothing matches “${view.query}”.` : NOTHING[view.tab]}
-            </li>
-          )}
+          {view?.entries.length === 0 && <li class="note">{whyEmpty(view)}</li>}
           {view?.partial && (
             <li class="note">
               Older conversations are still being indexed. Search again later for all results.

@@ -51,8 +51,8 @@ export function SignIn() {
   const listed = new Intl.ListFormat("en").format(new Set(unconfirmed));
 
   const submit = submitted((field) => {
-    const [name = "", home = domain] = field("name").trim().toLowerCase().split("@");
-    const elsewhere = domain !== "" && home !== domain;
+    const [name = "", home = ""] = field("name").trim().toLowerCase().split("@");
+    const elsewhere = domain !== "" && home !== "" && home !== domain;
     setError(elsewhere ? `This server is ${domain}. Sign in on ${home}’s own server.` : undefined);
     if (elsewhere || busy) return;
     setBusy(true);

@@ -9,7 +9,7 @@ import { copyText } from "../ui/toasts";
 import { describeLimits, LimitFields, limitsIn } from "./token-limits";
 
 export function TokensDialog() {
-  const { api } = useSession();
+  const { api, address } = useSession();
   const [tokens, setTokens] = useState<readonly TokenInfo[]>([]);
   const [issued, setIssued] = useState<{ token: string; label: string; limits: TokenLimits }>();
   const [error, setError] = useState<string>();
@@ -26,17 +26,25 @@ export function TokensDialog() {
       .then(setTokens, (failure: unknown) => setError(describe(failure)));
   };
   useEffect(() => reloadAfter(), []);
+  const checkRole = async ({ access, conversation }: TokenLimits) => {
+    if (access !== "hook" || !conversation) return;
+    const { participants } = await api.participants(conversation);
+    if (participants.some((it) => it.address === address && it.role === "reader"))
+      throw new Error("A hook posts as you, and you can only read this conversation.");
+  };
   const issue = submitted((field, form) => {
     const choice = `${field("scope")} ${field("days")}`;
     if (attempt.current?.choice !== choice)
       attempt.current = { choice, secret: newSecret(), limits: limitsIn(field) };
     const { secret, limits } = attempt.current;
     reloadAfter(
-      api.issueToken(field("label"), secret, limits).then((token) => {
-        attempt.current = undefined;
-        setIssued({ token, label: field("label"), limits });
-        form.reset();
-      }),
+      checkRole(limits)
+        .then(() => api.issueToken(field("label"), secret, limits))
+        .then((token) => {
+          attempt.current = undefined;
+          setIssued({ token, label: field("label"), limits });
+          form.reset();
+        }),
     );
   });
   const revoke = (token: TokenInfo) => {

@@ -2,9 +2,17 @@ import { signal } from "@preact/signals";
 import { X } from "lucide-preact";
 import type { ComponentChildren, VNode } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
+import { Listeners } from "../../client";
 import { IconButton } from "./controls";
 
 const current = signal<VNode | undefined>(undefined);
+
+/** Fires when a dialog has closed, and the element that had the focus before it is gone. */
+export const focusLosses = new Listeners();
+
+export function hasDialog(): boolean {
+  return current.peek() !== undefined;
+}
 
 export function openDialog(dialog: VNode): void {
   current.value = dialog;
@@ -12,8 +20,10 @@ export function openDialog(dialog: VNode): void {
 
 /** Closes at once, so that the caller can move the focus afterwards. */
 export function closeDialog(): void {
-  document.querySelector("dialog")?.close();
+  const dialog = document.querySelector("dialog");
+  dialog?.close();
   current.value = undefined;
+  if (dialog && document.activeElement?.matches("body, dialog, dialog *")) focusLosses.notify();
 }
 
 export function DialogOutlet() {

@@ -22,10 +22,10 @@ export function nameAmong(address: string, others: Iterable<string>): string {
   return name;
 }
 
-/** "ann, bob and 3 others" */
-export function listOfPeople(addresses: readonly string[], most = 3): string {
+/** "ann, bob and 3 others". A name that several of `among` have is given with its domain. */
+export function listOfPeople(addresses: readonly string[], among = addresses, most = 3): string {
   const shown = addresses.length > most ? most - 1 : most;
-  const names = addresses.slice(0, shown).map((address) => nameAmong(address, addresses));
+  const names = addresses.slice(0, shown).map((address) => nameAmong(address, among));
   if (addresses.length > shown) names.push(`${addresses.length - shown} others`);
   return new Intl.ListFormat("en").format(names);
 }

@@ -121,6 +121,8 @@ export class ItemList {
   size = 0;
   /** What came while this list had unsaved items, until its writer takes note. See shifts.ts. */
   readonly arrivals: Arrival[] = [];
+  /** Deleted here from their right, as by Backspace. If that is refused, the caret belongs after them. */
+  readonly backspaced = new WeakSet<Item>();
   private unsavedCount = 0;
   private deletions = 0;
   private readonly chunks: Chunk[] = [new Chunk(this, [])];
@@ -370,6 +372,14 @@ export class ItemList {
   /** What stands here for an item of a list that this has inherited from, directly or not. */
   heirOf(item: Item | undefined): Item | undefined {
     return !item || item.chunk?.list === this ? item : this.heirOf(heirs.get(item));
+  }
+
+  /** The last item that unsaved Backspaces have taken from a caret's line, or else the caret's own. */
+  pastBackspaces(caret: Item | undefined): Item | undefined {
+    const rest = this.all().slice(this.positionAfter(caret));
+    const end = rest.findIndex((item) => !item.deleted || item.char === LINE_MARKER);
+    const gap = end < 0 ? rest : rest.slice(0, end);
+    return gap.findLast((it) => it.deletion === "unsaved" && this.backspaced.has(it)) ?? caret;
   }
 
   private formatRemotely(items: readonly Item[], patch: Attributes): void {

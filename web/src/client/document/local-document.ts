@@ -27,6 +27,8 @@ export interface EditEnd {
 export class LocalDocument {
   /** Grows when the tree of messages, the participants or the attributes change. */
   outlineRevision = 0;
+  /** By key, another writer's last op on an attribute that an unsaved op here went on to replace. */
+  readonly overruled = new Map<string, { readonly value: string }>();
   private readonly byId = new Map<number, Message>();
   private readonly savedMessages: Message[] = [];
   private readonly unsavedMessages = new Set<Message>();
@@ -89,6 +91,8 @@ export class LocalDocument {
       } else if (op.kind === "deleteMessage") {
         this.markDeleted(this.require(op.id));
       } else {
+        if (op.kind === "setAttribute" && this.awaitsAttribute(op.key))
+          this.overruled.set(op.key, op);
         this.savedSettings.apply(op);
         this.settingsChanged();
       }
@@ -238,6 +242,10 @@ export class LocalDocument {
   edited(message: Message, wasGone: boolean): void {
     message.revision++;
     if (message.gone !== wasGone) this.outlineRevision++;
+  }
+
+  private awaitsAttribute(key: string): boolean {
+    return this.unsavedSettings.some((op) => op.kind === "setAttribute" && op.key === key);
   }
 
   private markDeleted(message: Message): void {

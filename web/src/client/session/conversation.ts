@@ -136,6 +136,11 @@ export class Conversation {
     return this.earlier.text;
   }
 
+  /** The typing that the document shows, and the host has yet to save. */
+  unsavedTyping(): string {
+    return this.document ? typingInDocument(this.document, this.writer.opsFrom(0)).text : "";
+  }
+
   /** Applies edits here and sends them. If `change` throws, what it did until then still counts. */
   edit<Result>(change: (edits: Edits) => Result): Result {
     if (!this.document || this.access !== "open") throw new Error("The conversation is not open.");

@@ -91,7 +91,8 @@ export class Presence {
 /** The same place in a copy that `withoutUnsaved` has made, if its message is there. */
 export function placeIn(copy: LocalDocument, { message, anchor, head }: Place): Place | undefined {
   const target = copy.message(message.id);
-  const itemFor = (item: Item | undefined) => target?.items.heirOf(item);
+  const itemFor = (item: Item | undefined) =>
+    target?.items.heirOf(anchor === head ? message.items.pastBackspaces(item) : item);
   return target && { message: target, anchor: itemFor(anchor), head: itemFor(head) };
 }
 

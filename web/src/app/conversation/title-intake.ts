@@ -1,0 +1,51 @@
+import { buildsOn, type Field, retyped, stored, TITLE_PAUSE_MS, withTitle } from "./title-field";
+
+/**
+ * What a field with the caret takes in of others' titles. One that builds on the field's own is taken at
+ * once. But keys that cross cannot both stand, and half of each person's word must not. So from the
+ * first crossing until the typing pauses, the field is apart: it gives back what it took, and takes nothing.
+ */
+export class TitleIntake {
+  isApart = false;
+  /** The titles that keys have replaced since one was last taken. */
+  private stages: string[] = [];
+  /** The field's text without what it has taken from someone who may be typing still. */
+  private alone: { value: string; takenMs: number } | undefined;
+
+  typed(before: Field, after: Field): void {
+    if (stored(before.value) !== stored(after.value)) this.stages.push(stored(before.value));
+    if (this.alone)
+      this.alone.value = retyped(before, after, withTitle(before, this.alone.value)).value;
+  }
+
+  /** The field as it is to be, now that the conversation has this title. */
+  offered(field: Field, title: string): Field {
+    if (this.isApart || stored(field.value) === stored(title)) return field;
+    if (!buildsOn(title, stored(field.value), this.stages)) return this.crossed(field);
+    this.alone = { value: this.withoutTaken(field).value, takenMs: Date.now() };
+    this.stages = [];
+    return withTitle(field, title);
+  }
+
+  crossed(field: Field): Field {
+    const own = this.withoutTaken(field);
+    this.isApart = true;
+    this.alone = undefined;
+    return own;
+  }
+
+  paused(): void {
+    this.isApart = false;
+    this.stages = [];
+  }
+
+  left(): void {
+    this.alone = undefined;
+  }
+
+  private withoutTaken(field: Field): Field {
+    const { alone } = this;
+    const isRecent = alone && Date.now() - alone.takenMs < TITLE_PAUSE_MS;
+    return isRecent ? withTitle(field, alone.value) : field;
+  }
+}
