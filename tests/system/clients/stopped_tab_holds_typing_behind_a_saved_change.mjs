@@ -5,6 +5,9 @@ import { withPage } from "../harness/browser.mjs";
 import { control, run, show, sleep, until, within } from "../harness/rig.mjs";
 import { freeze, inPeople, openTab, says, status, type } from "../harness/tabs.mjs";
 
+/** Chromium runs the service worker in the first tab's process. Stopped with it, it would keep every new tab from loading. */
+const NO_WORKER = { serviceWorkers: "block" };
+
 await run(async (federation) => {
   const alice = await federation.account("alice", "alpha.test");
   const [bob, gina] = await Promise.all(["bob", "gina"].map((name) => federation.account(name, "beta.test")));
@@ -33,5 +36,5 @@ await run(async (federation) => {
     } finally {
       thaw?.();
     }
-  });
+  }, NO_WORKER);
 });
