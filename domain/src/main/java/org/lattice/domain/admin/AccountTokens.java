@@ -147,7 +147,14 @@ public final class AccountTokens {
   }
 
   public CompletableFuture<List<Token>> list(String name) {
-    return domain.read(services -> list(Accounts.rows(services), name));
+    return domain.read(
+        services ->
+            list(Accounts.rows(services), name).stream()
+                .filter(
+                    token ->
+                        token.expiresMillis() == null
+                            || token.expiresMillis() > services.loop().wallMillis())
+                .toList());
   }
 
   private static List<Token> list(AccountRows rows, String name) {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Expiries;
+import org.lattice.domain.ledger.KeyClock;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
@@ -20,6 +21,8 @@ public final class Expirer {
   private static final int MOST_PER_ENTRY = 64;
   private static final long REST_NANOS = 10 * MILLI;
   private static final long REWIND_NANOS = 600 * SECOND;
+
+  private static final long MOST_JUMP_MILLIS = 3_600_000;
 
   private final Services services;
   private final Alarm next;
@@ -52,7 +55,13 @@ public final class Expirer {
       rewoundNanos = loop.nanos();
       doneMillis = 0;
     }
-    long now = loop.wallMillis();
+    // An end is for ever, so it does not follow a clock that has jumped. Each node refuses the
+    // token by its own clock meanwhile.
+    KeyClock clock = services.ledger().keyClock();
+    long now =
+        Math.min(
+            loop.wallMillis(),
+            Math.max(clock.steadyMillis(), clock.provenMillis()) + MOST_JUMP_MILLIS);
     List<ByteString> due = Expiries.due(services.ledger().store(), doneMillis, now, MOST_PER_ENTRY);
     if (due.isEmpty()) {
       doneMillis = now;

@@ -1,5 +1,7 @@
 package org.lattice.domain.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -11,12 +13,16 @@ import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.PrivateReplies;
 import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -30,6 +36,9 @@ final class Session {
 
   /** With what its gateway keeps of it. */
   private static final long HELD_BACK_BYTES = 768;
+
+  /** The wall clock may be set meanwhile. */
+  private static final long CLOCK_LOOK_MILLIS = 60_000;
 
   final Door door;
   final long number;
@@ -56,6 +65,7 @@ final class Session {
   /** Messages behind the check of its token, or put off. Null while they are handled at once. */
   private @Nullable Queue<ToShard> waiting = new ArrayDeque<>(2);
 
+  private Loop.@Nullable Timer expiry;
   private boolean closed;
   private String address = "";
   private TokenRow token = TokenRow.getDefaultInstance();
@@ -101,6 +111,24 @@ final class Session {
     send(
         new ToGateway.Joined(
             number, address, sessions.nameSuffix(), TokenUse.INBOX.isOpenTo(token)));
+    if (signedInWith.getExpiresMs() != 0) {
+      endAt(signedInWith.getExpiresMs());
+    }
+  }
+
+  /** The root logs the token's end too, but this shard may not hear of that in time. */
+  private void endAt(long expiresMillis) {
+    long leftMillis = expiresMillis - sessions.loop().wallMillis();
+    if (leftMillis <= 0) {
+      goodbye(Goodbye.Cause.UNAUTHORIZED, "the token has expired");
+    } else {
+      expiry =
+          sessions
+              .loop()
+              .schedule(
+                  MILLISECONDS.toNanos(Math.min(leftMillis, CLOCK_LOOK_MILLIS)),
+                  () -> endAt(expiresMillis));
+    }
   }
 
   void receive(ToShard message) {
@@ -212,11 +240,14 @@ final class Session {
             number, conversation, viewer, ServerMessage.newBuilder().setClosed(end).build()));
   }
 
-  private boolean may(TokenUse.Kind kind, String conversation) {
+  private boolean may(TokenUse.Kind kind, @Nullable String conversation) {
     return new TokenUse(kind, conversation).isOpenTo(token);
   }
 
   private void release() {
+    if (expiry != null) {
+      expiry.cancel();
+    }
     List.copyOf(heldBack.keySet()).forEach(this::takeHeldBack);
     List.copyOf(viewers.values()).forEach(Viewer::leave);
     List.copyOf(runs).forEach(SubmittedRun::close);
@@ -317,8 +348,19 @@ final class Session {
     }
   }
 
+  /** Whether a token for one conversation would act beyond it. */
+  private boolean reachesOut(Delta delta) {
+    return token.hasScope()
+        && (delta.creates()
+            || delta.ops().stream()
+                .anyMatch(
+                    op ->
+                        op instanceof Op.SetAttribute set
+                            && set.key().equals(PrivateReplies.PARENT)));
+  }
+
   private void submit(ToShard.Submit submit) {
-    if (!may(TokenUse.Kind.WRITE, submit.conversation())
+    if (!may(TokenUse.Kind.WRITE, reachesOut(submit.delta()) ? null : submit.conversation())
         && !(isProgram() && may(TokenUse.Kind.HOOK, submit.conversation()))) {
       // Not a refusal, which is final: the same delta may yet come over another token.
       goodbye(Goodbye.Cause.UNAUTHORIZED, "the token may not write in that conversation");
