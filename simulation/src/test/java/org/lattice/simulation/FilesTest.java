@@ -55,7 +55,8 @@ class FilesTest extends Story {
     for (String address : List.of("eve@a.test", BOB)) {
       assertThatThrownBy(() -> other.download(address, digest)).hasMessageContaining("No server");
     }
-    federation.await("nobody looks for it", () -> other.rows(BOB, Keys.FILE_DUE) == 0);
+    federation.runFor(ofMinutes(3));
+    assertThat(other.rows("eve@a.test", Keys.FILE) + other.rows(BOB, Keys.FILE)).isZero();
   }
 
   @Test
@@ -66,9 +67,9 @@ class FilesTest extends Story {
     awaitSaved(alice);
     federation.heal(C);
     converge();
-    federation.runFor(ofSeconds(5));
+    federation.runFor(ofMinutes(3));
 
-    assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_DUE)).isZero();
+    assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
   }
 
   @Test
@@ -154,7 +155,7 @@ class FilesTest extends Story {
     awaitSaved(alice);
     federation.heal(C);
     federation.await("it is sought", () -> pad.rows(CAROL, Keys.FILE_DUE) == 1);
-    federation.await("it is given up", () -> pad.rows(CAROL, Keys.FILE_DUE) == 0);
+    federation.runFor(ofSeconds(1));
 
     alice.edit(editor -> editor.setParticipant(CAROL, Role.EDITOR));
     awaitSaved(alice);

@@ -21,6 +21,8 @@ import org.lattice.document.Names;
 import org.lattice.domain.files.Upload;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.program.FileAccess;
+import org.lattice.domain.program.Successor;
+import org.lattice.domain.program.Write;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.service.Services;
 
@@ -65,6 +67,16 @@ record Sharing(Federation federation, String conversation) {
     open.edit(
         editor ->
             editor.insert(User.FIRST_MESSAGE, 0, Attachment.ITEM, Attributes.of("file", digest)));
+  }
+
+  Sharing succeed(String address, String name) {
+    SimulatedNode node = nodeOf(address);
+    var caller = new Write.Caller(address, federation.account(address).token(), name, 0);
+    var wish = new Successor.Wish(conversation, name, null, null);
+    var successor =
+        new Successor(node.domain(), node.process(), caller, wish, SuccessorTest.AT_ONCE);
+    var _ = await(successor.run());
+    return new Sharing(federation, successor.id());
   }
 
   /** The digest of what the account is given. */

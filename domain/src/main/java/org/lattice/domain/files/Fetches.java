@@ -9,7 +9,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
@@ -30,7 +30,6 @@ import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
-import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
@@ -41,7 +40,8 @@ import org.lattice.protocol.proto.FederationProto.FilePiece;
 
 /**
  * The leader gets the files that its shard lacks: each as it is named, at once for someone who
- * waits, and again from time to time for as long as some domain may have it.
+ * waits, and again from time to time until it has come. That nobody offers it now proves nothing: a
+ * holder may yet be invited or trusted, or let this domain in again.
  */
 final class Fetches implements Search.Owner, Ledger.Listener {
   /** This and the next two are twice as large for files that someone waits for. */
@@ -65,7 +65,8 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   private final Heirlooms heirlooms;
   private final PeerChannels peers;
   private final Allowance guesses;
-  private final Map<FileId, Search> searches = new HashMap<>();
+  private final Rests rests;
+  private final Map<FileId, Search> searches = new LinkedHashMap<>();
   private final Set<Search> offered = new LinkedHashSet<>();
   private final Map<Search, Transfer> transfers = new LinkedHashMap<>();
 
@@ -90,6 +91,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     this.heirlooms = heirlooms;
     this.peers = peers;
     this.guesses = new Allowance(GUESSES_A_SECOND, 4.0 * GUESSES_A_SECOND, loop.nanos());
+    this.rests = new Rests(loop);
     this.sweepStep = new Alarm(loop, this::sweep);
   }
 
@@ -108,6 +110,9 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   /** For a file that the conversation is known to name. */
   Fetching want(FileId id, String name, boolean urgent) {
     DueRow due = requireNonNullElse(due(id), DueRow.newBuilder().setName(name).build());
+    if (!urgent && !searches.containsKey(id) && rests.isResting(id, holders(id, due))) {
+      return Search.LOST;
+    }
     search(id, due, OLD_PATIENCE_NANOS, urgent);
     Search search = searches.get(id);
     if (search == null) {
@@ -125,6 +130,10 @@ final class Fetches implements Search.Owner, Ledger.Listener {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted() && invites(segment) && lacksFiles(copy.id())) {
+      rests.endAll(copy.id());
+      sweepSoon();
+    }
     if (!segment.outline().mentions()) {
       return;
     }
@@ -139,8 +148,31 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     }
   }
 
+  private boolean invites(Segment segment) {
+    return !segment.outline().messagesOnly()
+        && segment.versions().stream()
+            .flatMap(version -> version.entry().ops().stream())
+            .anyMatch(
+                op ->
+                    op instanceof Op.SetParticipant set
+                        && Names.isAt(set.address(), ledger.domain()));
+  }
+
+  private boolean lacksFiles(String conversation) {
+    byte[] prefix = Keys.FILE_DUE.of(conversation);
+    List<byte[]> first = new ArrayList<>();
+    ledger.store().scan(prefix, Keys.end(prefix), (key, _) -> !first.add(key));
+    return !first.isEmpty();
+  }
+
   void receive(String peer, FileAnswer answer) {
-    Search search = searches.get(new FileId(answer.getConversation(), answer.getDigest()));
+    FileId id = new FileId(answer.getConversation(), answer.getDigest());
+    // Over a slow link, an offer can come after its search has ended.
+    DueRow due = answer.hasSize() && !searches.containsKey(id) && id.isValid() ? due(id) : null;
+    if (due != null && holders(id, due).contains(peer)) {
+      search(id, due, 0, false);
+    }
+    Search search = searches.get(id);
     if (search == null) {
       return;
     }
@@ -161,19 +193,26 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   }
 
   @Override
-  public List<String> holders(Search search) {
-    String conversation = search.id.conversation();
+  public boolean knowsAllHolders(FileId id) {
+    return !ledger.isRecovering()
+        || !Names.isHostedBy(id.conversation(), ledger.domain())
+        || !ledger.isRecovering(ledger.conversation(id.conversation()));
+  }
+
+  @Override
+  public List<String> holders(FileId id, DueRow due) {
+    String conversation = id.conversation();
     if (!Names.isHostedBy(conversation, ledger.domain())) {
       return List.of(Names.hostOf(conversation));
     }
-    Members members = ledger.conversation(conversation).members();
+    Members members = ledger.cache().glance(conversation).members();
     List<String> holders = new ArrayList<>(members.domains());
     // The question alone would let a domain that had left confirm a guess at the file.
-    long named = search.due.getVersion() == 0 ? Long.MAX_VALUE : search.due.getVersion();
+    long named = due.getVersion() == 0 ? Long.MAX_VALUE : due.getVersion();
     holders.removeIf(domain -> members.readable(domain, named) < named);
     holders.removeIf(domain -> domain.equals(ledger.domain()) || !ledger.trusts(domain));
-    String author = search.due.getAuthor();
-    if (!search.due.getOrigin().isEmpty()) {
+    String author = due.getAuthor();
+    if (!due.getOrigin().isEmpty()) {
       holders.addFirst(ledger.domain());
     } else if (!author.isEmpty() && holders.remove(Names.domainOf(author))) {
       holders.addFirst(Names.domainOf(author));
@@ -186,7 +225,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     if (domain.equals(ledger.domain())) {
       var _ =
           heirlooms
-              .ask(origin(search))
+              .ask(search)
               .thenAcceptAsync(answer -> search.heard(domain, answer), loop::execute);
     } else if (ledger.trusts(domain) && (likeliest || guesses.take(1, loop.nanos()))) {
       PeerChannel peer = peers.to(domain);
@@ -208,9 +247,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
 
   @Override
   public void lost(Search search) {
-    String conversation = search.id.conversation();
-    Row row = Stored.delete(Keys.FILE_DUE.of(conversation, search.id.digest()));
-    var _ = files.write(conversation, List.of(row), List.of());
+    rests.begin(search.id, holders(search.id, search.due));
   }
 
   @Override
@@ -222,26 +259,49 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     return FileRows.due(ledger.store(), id.conversation(), id.digest());
   }
 
-  private static FileId origin(Search search) {
-    return new FileId(search.due.getOrigin(), search.id.digest());
-  }
-
   private void search(FileId id, DueRow due, long patienceNanos, boolean urgent) {
     if (searches.size() >= (urgent ? 2 : 1) * MOST_SEARCHES) {
-      passedOver = true;
-      sweepStep.within(HURRIED_STEP_NANOS);
+      sweepSoon();
     } else if (files.find(id) == null) {
       searches.computeIfAbsent(id, _ -> new Search(loop, this, id, due, patienceNanos));
     }
   }
 
+  /** Some file that is due may have no search. */
+  void sweepSoon() {
+    passedOver = true;
+    sweepStep.within(HURRIED_STEP_NANOS);
+  }
+
+  /**
+   * Searches that only wait give up their places, so that no slow or silent peer keeps them all.
+   */
+  private void makeRoom() {
+    for (Search search : List.copyOf(searches.values())) {
+      if (search.ageNanos() > OLD_PATIENCE_NANOS
+          && !search.isUrgent()
+          && (!search.hasOffer() || offered.remove(search))) {
+        passedOver |= search.hasOffer();
+        search.end();
+      }
+    }
+  }
+
+  /** A host gives nothing to a domain that has no participant. */
+  private boolean isWorthAsking(FileId id, DueRow due) {
+    ConversationCopy copy = ledger.cache().glance(id.conversation());
+    return (copy.hosted() || !copy.locals().isEmpty()) && !rests.isResting(id, holders(id, due));
+  }
+
   private void sweep() {
     // It leaves a step's room for files that are named meanwhile.
     if (searches.size() > MOST_SEARCHES - 2 * ROWS_PER_STEP) {
+      makeRoom();
       sweepStep.after(HURRIED_STEP_NANOS);
       return;
     }
     List<byte[]> keys = new ArrayList<>();
+    Map<FileId, DueRow> rows = new LinkedHashMap<>();
     ledger
         .store()
         .scan(
@@ -250,10 +310,11 @@ final class Fetches implements Search.Owner, Ledger.Listener {
             (key, row) -> {
               String conversation = Keys.name(key, 1);
               String digest = Keys.name(key, Keys.FILE_DUE.of(conversation).length);
-              DueRow due = Stored.parse(DueRow.parser(), row);
-              search(new FileId(conversation, digest), due, OLD_PATIENCE_NANOS, false);
+              rows.put(new FileId(conversation, digest), Stored.parse(DueRow.parser(), row));
               return keys.add(key) && keys.size() < ROWS_PER_STEP;
             });
+    rows.entrySet().removeIf(row -> !isWorthAsking(row.getKey(), row.getValue()));
+    rows.forEach((id, due) -> search(id, due, OLD_PATIENCE_NANOS, false));
     boolean ended = keys.size() < ROWS_PER_STEP;
     sweepFrom = ended ? Keys.FILE_DUE.of() : Keys.next(keys.getLast());
     if (ended) {
@@ -261,7 +322,8 @@ final class Fetches implements Search.Owner, Ledger.Listener {
       passedOver = false;
     }
     long restNanos = ended ? SWEEP_NANOS : OLD_PATIENCE_NANOS;
-    sweepStep.after(hurried || passedOver ? HURRIED_STEP_NANOS : restNanos);
+    sweepStep.after(
+        hurried || passedOver || (!ended && rows.isEmpty()) ? HURRIED_STEP_NANOS : restNanos);
   }
 
   private void beginIfRoom(Search search) {
@@ -297,7 +359,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     boolean inherited = domain.equals(ledger.domain());
     Pieces source =
         inherited
-            ? heirlooms.read(origin(search))
+            ? heirlooms.read(search)
             : transfers.computeIfAbsent(
                 search, _ -> new Transfer(loop, peers.to(domain), search.id, size));
     String payer = inherited ? search.due.getAuthor() : domain;

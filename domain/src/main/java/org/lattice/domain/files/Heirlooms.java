@@ -7,11 +7,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.lattice.document.Attachment;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.FileRows;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileChunk;
 import org.lattice.domain.proto.FilesProto.FileQuestion;
 import org.lattice.domain.proto.FilesProto.FileRow;
@@ -24,8 +27,14 @@ final class Heirlooms {
 
   private final FileParts parts;
   private final FileStore files;
+  private final Function<FileQuestion, CompletableFuture<Fetching>> leader;
 
-  Heirlooms(FileParts parts, FileStore files) {
+  /** {@code leader} has a file of this shard looked for. */
+  Heirlooms(
+      FileParts parts,
+      FileStore files,
+      Function<FileQuestion, CompletableFuture<Fetching>> leader) {
+    this.leader = leader;
     this.parts = parts;
     this.files = files;
   }
@@ -35,8 +44,8 @@ final class Heirlooms {
   }
 
   /** It fails while the origin is itself waiting for the bytes. */
-  CompletableFuture<FileAnswer> ask(FileId id) {
-    return chunk(id, Attachment.MOST_BYTES)
+  CompletableFuture<FileAnswer> ask(Search search) {
+    return chunk(search, Attachment.MOST_BYTES)
         .thenApply(
             end ->
                 end.hasSize()
@@ -44,17 +53,21 @@ final class Heirlooms {
                     : FileAnswer.getDefaultInstance());
   }
 
-  Pieces read(FileId id) {
+  Pieces read(Search search) {
     AtomicLong offset = new AtomicLong();
-    return () -> chunk(id, offset.getAndAdd(FileStore.CHUNK_BYTES)).thenApply(FileChunk::getBytes);
+    return () ->
+        chunk(search, offset.getAndAdd(FileStore.CHUNK_BYTES)).thenApply(FileChunk::getBytes);
   }
 
-  private CompletableFuture<FileChunk> chunk(FileId id, long offset) {
+  private CompletableFuture<FileChunk> chunk(Search search, long offset) {
+    FileId id = new FileId(search.due.getOrigin(), search.id.digest());
     FileQuestion question =
         FileQuestion.newBuilder()
             .setConversation(id.conversation())
             .setDigest(id.digest())
             .setOffset(offset)
+            .setUnhurried(!search.isUrgent())
+            .setReader(search.due.getOriginIsClaimed() ? search.due.getAuthor() : "")
             .build();
     return parts.ledger().holds(id.conversation())
         ? stored(question)
@@ -68,9 +81,19 @@ final class Heirlooms {
         .read(() -> Optional.ofNullable(files.find(id)))
         .thenCompose(
             found ->
-                found
-                    .map(file -> present(id, file, question.getOffset()))
-                    .orElseGet(() -> lacking(id)));
+                !mayRead(question)
+                    ? completedFuture(FileChunk.getDefaultInstance())
+                    : found
+                        .map(file -> present(id, file, question.getOffset()))
+                        .orElseGet(() -> lacking(id, question)));
+  }
+
+  private boolean mayRead(FileQuestion question) {
+    Ledger ledger = parts.ledger();
+    return question.getReader().isEmpty()
+        || ledger
+            .access()
+            .lists(ledger.conversation(question.getConversation()), question.getReader());
   }
 
   private CompletableFuture<FileChunk> present(FileId id, FileRow file, long offset) {
@@ -79,9 +102,15 @@ final class Heirlooms {
         .thenApply(bytes -> FileChunk.newBuilder().setSize(file.getSize()).setBytes(bytes).build());
   }
 
-  private CompletableFuture<FileChunk> lacking(FileId id) {
+  private CompletableFuture<FileChunk> lacking(FileId id, FileQuestion question) {
     return FileRows.due(parts.ledger().store(), id.conversation(), id.digest()) == null
         ? completedFuture(FileChunk.getDefaultInstance())
-        : failedFuture(new UnavailableException("the file has yet to come"));
+        : leader
+            .apply(question)
+            .thenCompose(
+                state ->
+                    state.getLost()
+                        ? completedFuture(FileChunk.getDefaultInstance())
+                        : failedFuture(new UnavailableException("the file has yet to come")));
   }
 }

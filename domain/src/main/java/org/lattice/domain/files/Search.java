@@ -29,6 +29,9 @@ final class Search {
   /** For so long someone counts as waiting, and a file as lost. */
   private static final long MEMORY_NANOS = 5 * SECOND;
 
+  /** Nobody has it now. */
+  static final Fetching LOST = Fetching.newBuilder().setLost(true).build();
+
   private static final Fetching SOUGHT = coming("it is being looked for");
 
   final FileId id;
@@ -41,7 +44,8 @@ final class Search {
   /** Those whose bytes could not be kept. */
   private final Set<String> failed = new HashSet<>();
 
-  private final long endNanos;
+  private final long startNanos;
+  private final long patienceNanos;
   private long urgentUntilNanos;
   private int tries;
   private @Nullable Offer offer;
@@ -53,7 +57,10 @@ final class Search {
   /** What all of a leader's searches share. */
   interface Owner {
     /** The likeliest first. */
-    List<String> holders(Search search);
+    List<String> holders(FileId id, DueRow due);
+
+    /** False while history is coming back, which may name more. */
+    boolean knowsAllHolders(FileId id);
 
     void ask(Search search, String domain, boolean likeliest);
 
@@ -71,7 +78,8 @@ final class Search {
     this.due = due;
     this.again = new Alarm(loop, this::ask);
     this.urgentUntilNanos = loop.nanos();
-    this.endNanos = loop.nanos() + patienceNanos;
+    this.startNanos = loop.nanos();
+    this.patienceNanos = patienceNanos;
     again.after(0);
   }
 
@@ -81,6 +89,14 @@ final class Search {
 
   Fetching state() {
     return state;
+  }
+
+  long ageNanos() {
+    return loop.nanos() - startNanos;
+  }
+
+  boolean hasOffer() {
+    return offer != null;
   }
 
   Offer offer() {
@@ -106,17 +122,18 @@ final class Search {
   void heard(String domain, FileAnswer answer) {
     if (offer != null
         || (answer.hasSize() && failed.contains(domain))
-        || !owner.holders(this).contains(domain)) {
+        || !owner.holders(id, due).contains(domain)) {
       return;
     }
     if (answer.hasSize() && answer.getSize() >= 0 && answer.getSize() <= Attachment.MOST_BYTES) {
       again.cancel();
+      tries = Math.max(1, tries);
       offer = new Offer(domain, answer.getSize());
       state = coming("other files are ahead of it");
       owner.found(this);
     } else if (answer.getComing()) {
       state = coming(domain + " is still fetching it");
-    } else if (lacking.add(domain) && (tries == 1 || lacking.containsAll(owner.holders(this)))) {
+    } else if (lacking.add(domain) && (tries == 1 || lacking.containsAll(owner.holders(id, due)))) {
       ask();
     }
   }
@@ -131,22 +148,28 @@ final class Search {
     again.after(FIRST_WAIT_NANOS);
   }
 
+  void end() {
+    again.cancel();
+    owner.ended(this);
+  }
+
   private void ask() {
-    if (state.getLost() || (tries > 0 && !isUrgent() && loop.nanos() - endNanos > 0)) {
-      again.cancel();
-      owner.ended(this);
+    if (state.getLost() || (tries > 0 && !isUrgent() && ageNanos() > patienceNanos)) {
+      end();
       return;
     }
-    List<String> holders = new ArrayList<>(owner.holders(this));
+    List<String> holders = new ArrayList<>(owner.holders(id, due));
     holders.removeAll(lacking);
-    if (holders.isEmpty()) {
-      state = Fetching.newBuilder().setLost(true).build();
+    if (holders.isEmpty() && owner.knowsAllHolders(id)) {
+      state = LOST;
       again.after(MEMORY_NANOS);
       owner.lost(this);
       return;
     }
     boolean first = tries == 0;
-    if (first) {
+    if (holders.isEmpty()) {
+      state = coming("this domain is recovering from a backup");
+    } else if (first) {
       state = coming(holders.getFirst() + " has not answered, and may be down or run 0.3.0");
     }
     again.after(

@@ -64,7 +64,7 @@ public final class ShardFiles {
     this.ledger = parts.ledger();
     this.leadership = parts.leadership();
     this.files = new FileStore(parts, environment, quotas);
-    this.heirlooms = new Heirlooms(parts, files);
+    this.heirlooms = new Heirlooms(parts, files, this::askLeader);
     leadership.listen(files);
     leadership.calls().serve(WANTED, this::wanted);
     heirlooms.serve(() -> serving);
@@ -181,15 +181,19 @@ public final class ShardFiles {
 
   private void requireFormat() {
     if (ledger.format() < FileRows.FIRST_FORMAT) {
-      throw new UnavailableException("files need the operator to finish this domain's upgrade");
+      throw new NotHereYetException("files need the operator to finish this domain's upgrade");
     }
   }
 
   private void wanted(FileQuestion question, Consumer<Fetching> answers) {
     if (term != null && ledger.holds(question.getConversation())) {
       FileId id = new FileId(question.getConversation(), question.getDigest());
-      answers.accept(term.fetches.want(id, question.getName(), true));
+      answers.accept(term.fetches.want(id, question.getName(), !question.getUnhurried()));
     }
+  }
+
+  private CompletableFuture<Fetching> askLeader(FileQuestion question) {
+    return leadership.calls().call(leadership::leaderNode, WANTED, question, LEADERS_NANOS);
   }
 
   private void look(
@@ -205,9 +209,7 @@ public final class ShardFiles {
             .setDigest(id.digest())
             .setName(name);
     var _ =
-        leadership
-            .calls()
-            .call(leadership::leaderNode, WANTED, question.build(), LEADERS_NANOS)
+        askLeader(question.build())
             .thenAccept(
                 state -> {
                   if (state.getLost()) {
@@ -215,7 +217,7 @@ public final class ShardFiles {
                   } else if (state.hasNoRoom()) {
                     throw new NoRoomException(state.getNoRoom());
                   } else if (parts.loop().nanos() - endNanos >= 0) {
-                    throw new UnavailableException(
+                    throw new NotHereYetException(
                         "This server does not have the file yet: " + state.getComing() + ".");
                   } else {
                     parts.loop().schedule(LOOK_NANOS, () -> look(id, name, endNanos, result));
@@ -245,6 +247,7 @@ public final class ShardFiles {
       ledger.listen(fetches);
       fetches.start();
       new Leftovers(scope, ledger.store(), files).sweep();
+      new Stocktaking(scope, parts, files, fetches::sweepSoon).start();
     }
 
     void close() {

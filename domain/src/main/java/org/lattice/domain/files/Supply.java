@@ -51,10 +51,7 @@ final class Supply {
 
   void receive(FileRequest request) {
     FileId id = new FileId(request.getConversation(), request.getDigest());
-    if (!requests.take(1, loop.nanos())
-        || !Names.isConversation(id.conversation())
-        || !Attachment.isDigest(id.digest())
-        || !ledger.holds(id.conversation())) {
+    if (!requests.take(1, loop.nanos()) || !id.isValid() || !ledger.holds(id.conversation())) {
       return;
     }
     FileRow file = mayHave(id) ? files.find(id) : null;

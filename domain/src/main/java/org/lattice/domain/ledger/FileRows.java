@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.domain.proto.FilesProto.DueRow;
@@ -18,23 +20,30 @@ public final class FileRows {
 
   /** Followed history is noted before it is checked. Its host could as well send real files. */
   static void note(Store store, ConversationCopy copy, Segment segment) {
+    unnoted(store, segment)
+        .forEach(
+            (digest, due) ->
+                store.write(
+                    new Store.Batch().put(Keys.FILE_DUE.of(copy.id(), digest), due.toByteArray())));
+  }
+
+  /** By digest, the files that the segment names, and that are neither stored nor due. */
+  public static Map<String, DueRow> unnoted(Store store, Segment segment) {
+    String id = segment.conversation();
+    Map<String, DueRow> rows = new LinkedHashMap<>();
     for (Version version : segment.versions()) {
-      Attachment.namedBy(version.entry().delta().ops())
-          .filter(
-              file ->
-                  find(store, copy.id(), file.digest()) == null
-                      && due(store, copy.id(), file.digest()) == null)
-          .forEach(
-              file -> {
-                var due =
-                    DueRow.newBuilder()
-                        .setName(file.name())
-                        .setAuthor(version.writer().author())
-                        .setVersion(version.number());
-                byte[] key = Keys.FILE_DUE.of(copy.id(), file.digest());
-                store.write(new Store.Batch().put(key, due.build().toByteArray()));
-              });
+      for (Attachment file : Attachment.namedBy(version.entry().delta().ops()).toList()) {
+        if (find(store, id, file.digest()) == null && due(store, id, file.digest()) == null) {
+          var due =
+              DueRow.newBuilder()
+                  .setName(file.name())
+                  .setAuthor(version.writer().author())
+                  .setVersion(version.number());
+          rows.putIfAbsent(file.digest(), due.build());
+        }
+      }
     }
+    return rows;
   }
 
   public static @Nullable FileRow find(Store store, String conversation, String digest) {
