@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -115,6 +116,32 @@ class ProxyTest {
           .hasValue(Files.size(file));
       assertThat(Files.size(file)).isGreaterThan(45 * 150_000);
       Run.lattice("verify", file, "--keys", node.config().paths().keys()).succeeds();
+    }
+  }
+
+  @Test
+  void aZipHasItsLength(@TempDir Path saved) throws Exception {
+    String path = "/v1/conversations/alpha.test/zipped";
+    String bytes = "x".repeat(300_000);
+    String span = "{\"text\":\"\\uFFFC\",\"attributes\":{\"file\":\"%s\"}}";
+    post("/v1/conversations", "{\"name\":\"zipped\",\"text\":\"hello\"}");
+    var upload =
+        asAlice(node.url().getPort(), path + "/files?name=x")
+            .POST(HttpRequest.BodyPublishers.ofString(bytes));
+    assertThat(HTTP.send(upload.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(201);
+    for (String named : List.of(bytes, "nobody has this")) {
+      String digest = Hashing.sha256().hashString(named, UTF_8).toString();
+      post(path + "/messages", "{\"spans\":[" + String.format(span, digest) + "]}");
+    }
+    try (Proxy nginx = Proxy.nginx(dir, "", passTo(node.url().getPort()))) {
+      var zip =
+          HTTP.send(
+              asAlice(nginx.port(), path + "/export?format=zip").build(),
+              BodyHandlers.ofFile(saved.resolve("zip")));
+      assertThat(zip.headers().firstValueAsLong("Content-Length")).hasValue(Files.size(zip.body()));
+      try (var entries = new ZipFile(zip.body().toFile())) {
+        assertThat(entries.size()).isEqualTo(3);
+      }
     }
   }
 

@@ -15,6 +15,7 @@ import org.lattice.document.Role;
 import org.lattice.domain.call.NotHeldException;
 import org.lattice.domain.files.FileId;
 import org.lattice.domain.files.NoRoomException;
+import org.lattice.domain.files.NotHereYetException;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.files.Upload;
 import org.lattice.domain.ledger.Ledger;
@@ -24,6 +25,9 @@ import org.lattice.domain.service.Services;
 
 /** What one account may do with a conversation's files: all who take part read, and editors add. */
 public final class FileAccess {
+  private static final String UNNAMED = "This conversation has no such file.";
+  private static final String LOST = "No server of this conversation has the file.";
+
   private final DomainAccess domain;
   private final String address;
   private final String conversation;
@@ -78,9 +82,18 @@ public final class FileAccess {
             conversation,
             document -> call(services -> completedFuture(name(services, document, id))))
         .thenCompose(name -> call(services -> services.files().await(id, name, patienceNanos)))
-        .thenApply(
-            file ->
-                file.orElseThrow(() -> notFound("No server of this conversation has the file.")));
+        .thenApply(file -> file.orElseThrow(() -> notFound(LOST)));
+  }
+
+  /**
+   * Whether {@link #find} failed because this domain lacks the bytes. Otherwise it may have them.
+   */
+  public static boolean isLacking(Throwable failure) {
+    Throwable cause = Absence.cause(failure);
+    return cause instanceof NotHereYetException
+        || DeniedException.hasCode(cause, DeniedException.OVER_QUOTA)
+        || UNNAMED.equals(cause.getMessage())
+        || LOST.equals(cause.getMessage());
   }
 
   /** Some bytes from the offset on, for as long as the account takes part. */
@@ -101,7 +114,7 @@ public final class FileAccess {
     }
     Attachment named = Attachment.find(document, id.digest());
     if (named == null) {
-      throw notFound("This conversation has no such file.");
+      throw notFound(UNNAMED);
     }
     return named.name();
   }

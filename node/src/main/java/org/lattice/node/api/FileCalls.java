@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import java.net.URLConnection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.lattice.document.Attachment;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.program.FileAccess;
@@ -60,7 +62,7 @@ final class FileCalls {
         .find(call.request().parameter("digest"), SECONDS.toNanos(wait))
         .thenApply(
             file ->
-                stream(call, BYTES, pieces(call, file), 0)
+                Response.stream(BYTES, call.server().loop(), out -> pass(pieces(call, file), out))
                     .header("Content-Length", Long.toString(file.getSize()))
                     .header("Content-Disposition", disposition(file.getName())));
   }
@@ -85,18 +87,36 @@ final class FileCalls {
     };
   }
 
-  /** The pieces must complete on the call's loop. One that fails breaks off the response. */
-  static Response stream(Call call, String type, Pieces pieces, long heldBytes) {
+  /** For a body of unknown length. A reader that needs one has it made twice, first to measure. */
+  static Response streamMeasured(Call call, String type, Supplier<Pieces> body, long heldBytes) {
     return Response.stream(
         type,
         call.server().loop(),
         out -> {
           out.setBacklog(heldBytes);
-          pass(pieces, out);
+          if (!out.holdForLength()) {
+            pass(body.get(), out);
+            return;
+          }
+          AtomicLong length = new AtomicLong();
+          drain(
+              body.get(),
+              out,
+              piece -> length.addAndGet(piece.size()),
+              () -> {
+                out.setLength(length.get());
+                pass(body.get(), out);
+              });
         });
   }
 
   private static void pass(Pieces pieces, ResponseStream out) {
+    drain(pieces, out, piece -> out.write(piece.toByteArray()), out::end);
+  }
+
+  /** The pieces must complete on the call's loop. One that fails breaks off the response. */
+  private static void drain(
+      Pieces pieces, ResponseStream out, Consumer<ByteString> each, Runnable end) {
     var _ =
         completedFuture(pieces)
             .thenCompose(Pieces::next)
@@ -105,10 +125,10 @@ final class FileCalls {
                   if (failure != null) {
                     out.abort();
                   } else if (piece.isEmpty()) {
-                    out.end();
+                    end.run();
                   } else {
-                    out.write(piece.toByteArray());
-                    out.whenWritable(() -> pass(pieces, out));
+                    each.accept(piece);
+                    out.whenWritable(() -> drain(pieces, out, each, end));
                   }
                 });
   }

@@ -185,9 +185,8 @@ final class ReadCalls {
               (_, document, status) -> {
                 Transcript page = new Transcript(conversation, document, status.warning());
                 Collection<Attachment> files = page.linkFiles();
-                Archive zip = new Archive(call, Rendering.utf8(page::html), files);
                 return attach(
-                    call, "zip", FileCalls.stream(call, "application/zip", zip, zip.pageBytes));
+                    call, "zip", Archive.respond(call, Rendering.utf8(page::html), files));
               });
       case "history" -> history(call, copy, conversation);
       default -> throw HttpException.badRequest("format must be markdown, html, zip or history.");
