@@ -129,7 +129,7 @@ public final class BackupFile {
     for (InputStream in : backups) {
       checkFirstLine(config, in);
     }
-    BackupLoader.verify(backups);
+    BackupLoader.verify(backups, config.domain());
   }
 
   /** Reads and checks a backup. Returns what asks a node for the changes since. */

@@ -32,7 +32,7 @@ public final class Backup implements AutoCloseable {
    * @param eraId as {@link ReplicatedLog#eraId}
    * @param index the last entry that was applied to the store
    */
-  public record Summary(long eraId, long index, long rows, long bytes) {}
+  public record Summary(long eraId, long index, long rows, long bytes, int format) {}
 
   private final Dump dump;
 
@@ -56,7 +56,12 @@ public final class Backup implements AutoCloseable {
         piece.writeTo(out);
         bytes += piece.size();
       }
-      return new Summary(eraId(pass.head()), pass.head().getAppliedIndex(), pass.rowsRead(), bytes);
+      return new Summary(
+          eraId(pass.head()),
+          pass.head().getAppliedIndex(),
+          pass.rowsRead(),
+          bytes,
+          pass.head().getFormat());
     } catch (StorageException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -125,7 +130,12 @@ public final class Backup implements AutoCloseable {
     if (!loader.isComplete()) {
       throw new IOException("the backup is cut short, at byte " + bytes);
     }
-    return new Summary(eraId(loader.head()), loader.head().getAppliedIndex(), loader.rows(), bytes);
+    return new Summary(
+        eraId(loader.head()),
+        loader.head().getAppliedIndex(),
+        loader.rows(),
+        bytes,
+        loader.head().getFormat());
   }
 
   private static long eraId(DumpBlock.Head head) {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.lattice.platform.Disk;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.StoreFormat;
 
 class BackupTest {
   private static final byte[] EPOCH = {9};
@@ -30,7 +31,7 @@ class BackupTest {
       domain.commit(50, 100);
       ByteArrayOutputStream out = new ByteArrayOutputStream();
       assertThat(backup.writeTo(out))
-          .isEqualTo(new Backup.Summary(0, backedUpIndex, 50, out.size()));
+          .isEqualTo(new Backup.Summary(0, backedUpIndex, 50, out.size(), StoreFormat.NEWEST));
       file = out.toByteArray();
     }
     domain.nodes.forEach(node -> domain.kill(node.number()));

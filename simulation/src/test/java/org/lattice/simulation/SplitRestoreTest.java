@@ -377,7 +377,7 @@ class SplitRestoreTest extends ShardStory {
   }
 
   private static void verify(ByteString first, ByteString second) throws IOException {
-    BackupLoader.verify(List.of(first.newInput(), second.newInput()));
+    BackupLoader.verify(List.of(first.newInput(), second.newInput()), A);
   }
 
   private void awaitServing() {

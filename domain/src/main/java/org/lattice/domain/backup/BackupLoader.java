@@ -29,6 +29,12 @@ import org.lattice.replication.Backup;
 
 /** Reads backups. Its calls block. */
 public final class BackupLoader {
+  /** Backups of 0.2.0 can lack changes from before their index, and look like those of 0.3.0. */
+  private static final int FIRST_FORMAT_OF_ONE_MOMENT = 4;
+
+  private static final String UNFILLED =
+      "the earlier backups lack conversations that the last one left out";
+
   /** One shard of a backup, which was taken in that epoch, at that index of its log. */
   public record Loaded(int shard, long epoch, long index) {}
 
@@ -50,6 +56,16 @@ public final class BackupLoader {
     final Moment.Builder moment = Moment.newBuilder();
     ShardMap map = ShardMap.first(1);
     @Nullable Moment since;
+    boolean isOneMoment = true;
+
+    /** Up to which it surely has everything. */
+    Moment sureMoment() {
+      Moment.Builder sure = moment.build().toBuilder();
+      if (!isOneMoment) {
+        sure.getShardsBuilderList().forEach(shard -> shard.clearIndex());
+      }
+      return sure.build();
+    }
   }
 
   private BackupLoader() {}
@@ -89,14 +105,18 @@ public final class BackupLoader {
     return last.shards;
   }
 
-  /** Checks each, and that each follows the one before. Writes nothing. */
-  public static void verify(List<InputStream> backups) throws IOException {
-    readEarlier(read(backups.getLast(), passing((_, _) -> {})), backups, (_, _) -> {});
+  /** Checks each, and that they follow and complete each other. Writes nothing. */
+  public static void verify(List<InputStream> backups, String domain) throws IOException {
+    StubCheck stubs = new StubCheck(domain);
+    readEarlier(read(backups.getLast(), passing(stubs::last)), backups, stubs::earlier);
+    if (!stubs.areAllFilled()) {
+      throw new IOException(UNFILLED);
+    }
   }
 
-  /** Checks one backup, and says when it was taken. */
+  /** Checks one backup, and says from when the next must hold the changes. */
   public static Moment momentOf(InputStream backup) throws IOException {
-    return read(backup, passing((_, _) -> {})).moment.build();
+    return read(backup, passing((_, _) -> {})).sureMoment();
   }
 
   private static void complete(
@@ -115,7 +135,7 @@ public final class BackupLoader {
       stores.values().forEach(DurableStore::open);
       readEarlier(last, backups, stubs::fill);
       if (!stubs.areAllFilled()) {
-        throw new IOException("the earlier backups lack conversations that the last one left out");
+        throw new IOException(UNFILLED);
       }
       stores.values().forEach(DurableStore::flush);
     } catch (StorageException e) {
@@ -131,7 +151,8 @@ public final class BackupLoader {
     Moment since = last.since;
     for (int number = backups.size() - 1; number > 0; number--) {
       Contents earlier = since == null ? null : read(backups.get(number - 1), passing(rows));
-      if (earlier == null || !earlier.moment.build().equals(since)) {
+      if (earlier == null
+          || !(earlier.moment.build().equals(since) || earlier.sureMoment().equals(since))) {
         throw new IOException(
             "file %d does not hold the changes since file %d".formatted(number + 1, number));
       }
@@ -177,6 +198,7 @@ public final class BackupLoader {
                       contents.map = map(store);
                     }
                   });
+          contents.isOneMoment &= summary.format() >= FIRST_FORMAT_OF_ONE_MOMENT;
           contents.shards.add(new Loaded(shard, contents.moment.getSetup(), summary.index()));
           contents
               .moment
