@@ -10,6 +10,6 @@
 
 **Test.** `RestoredFollowerTest.theCorrectionsOfTheHostsClockComeWithIt`, which failed before.
 
-**Cost.** The key that signed them must still count, as when they come from the host. Once it has ended, such an edit still waits for the host.
-
-**Still open.** `RestoredFollowerTest.theCorrectionsComeWithItThoughTheHostsKeyHasEnded` shows that, and is expected to fail.
+**The rest.** At first the key that signed them still had to count, so the loan stopped again once it had ended. That check added nothing: `HostClock` follows a correction only to a time at which its key counted, and a thief of that key could as well sign entries with that time.
+So lent corrections are now taken under an ended key too, unless they would replace those of a better key. Ones under a valid key replace any under a revoked key, so a thief cannot shut them out.
+`RestoredFollowerTest.theCorrectionsComeWithItThoughTheHostsKeyHasEnded` was expected to fail, and now passes.

@@ -33,10 +33,16 @@ A recovery stores that command in a row before it logs the cut (`Cuts`). Any lat
 
 **Cost.** Up to 2,048 versions are read again after each cut. One flag in a conversation's row, and one table that is nearly always empty.
 A follower's export still fails from its cut until the host sends the next version, and for good if the host's earlier history then fails its check.
-A node of 0.3.0 ignores the proofs, and what it has cut stays as it is. Nothing in such a block can replace a proof that is gone: only a restore from before it, and a follower's copy, bring it back.
+A node of 0.3.0 ignores the proofs.
 
 The same change moved the host's recovery from `follow` to `recovery`. `Appender` had mixed both sides' rules behind `copy.hosted()`; the host's are now in `BranchAppender`.
 
 **Checked by a tester.** `LongBranchesTest` cuts twice, among three branches of a history of over 2,048 versions whose writers come and go.
-The system test `history_that_the_third_release_cut` shows that an upgrade leaves 0.3.0's cut as it is, and that restoring the earlier backup again heals it.
-Healing by itself was judged and not built: a host would have to audit all its history to find such a block, and it takes its own history from followers only in a recovery.
+
+**What 0.3.0 had cut** stayed as it was in 0.4.0. From format 5 it heals by itself.
+
+- In a domain that was ever restored, each node looks after its start through the hosted histories that were ever cut (`HoleSearch`). It logs each block that lacks a proof.
+- The leader wants those versions from each member in turn, with the messages of a recovery (`Patcher`). It checks the hashes, signatures and keys, and logs the segments as rows.
+- `Histories` serves such a *patch* in place of the block. Rewriting blocks in the middle of a history was not built: each node's end elsewhere, and may be packed.
+
+`UnsignedBlockTest` and the system test `history_that_the_third_release_cut` show it. It costs such a domain one scan of its conversations' rows at each start, and a member sends the rest of that history once. If no member has the versions, nothing can bring the signature back.

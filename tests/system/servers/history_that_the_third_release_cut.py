@@ -2,14 +2,13 @@
 
 Bob types, and gamma misses his last keys, which a recovery then gives up. At the next restore the
 host takes them from beta first, and then cuts them off with the signature of those that it keeps.
-Restoring the earlier backup once more must heal it. In the control this release makes the cut.
-
-Tags: known issue
+A follower must give it back once the upgrade is finished, and another restore must do no harm.
+In the control this release makes the cut.
 """
 
 from access import back_up, restore
 from links import cut, mend
-from rig import CONTROL, LATTICE, Domain, Rig, main, need, release, until
+from rig import CONTROL, LATTICE, Domain, Rig, main, need, release, until, within
 from sockets import Socket, Writer
 
 
@@ -63,6 +62,8 @@ def story(rig: Rig) -> str | None:
     alpha.stop()
     host.launcher = LATTICE
     alpha.start()
+    host.cli("finish-upgrade")
+    within(120, lambda: verify()[0] == 0)
     code, said = verify()
 
     take_the_abandoned_branch_first()

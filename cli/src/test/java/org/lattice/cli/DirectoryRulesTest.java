@@ -267,6 +267,18 @@ class DirectoryRulesTest {
   }
 
   @Test
+  void aNewMachineFetchesBeforeItOpensItsKeys() throws IOException {
+    enrol("c", "c.test");
+    keeper.drop("members/b.test.pem");
+    keeper.build();
+    assertThat(keyring().isComplete()).isFalse();
+
+    DirectoryFollower.mend(own);
+
+    assertThat(List.of(hears("b"), hears("c"))).containsExactly(false, true);
+  }
+
+  @Test
   void aDamagedLearnedFileIsFetchedAgainAtAStartAndWhileRunning() throws IOException {
     enrol("c", "c.test");
     publish();

@@ -55,6 +55,7 @@ public final class NodeKeys {
   private final @Nullable Watched<Shown> forUsers;
   private final @Nullable Supplier<SslContext> forClients;
   private volatile @Nullable String problem;
+  private volatile boolean fetched;
 
   private record Shown(SslContext context, Instant expiry) {}
 
@@ -153,16 +154,24 @@ public final class NodeKeys {
   }
 
   void followChanges() {
-    directory.start();
+    directory.start(
+        () -> {
+          fetched = true;
+          reload();
+        });
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("keys").daemon().factory())
             .scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, SECONDS);
   }
 
-  void reload() {
+  synchronized void reload() {
     try {
+      boolean hasDirectory = fetched;
       boolean changed = keyring.reload();
+      if (hasDirectory) {
+        keyring.directoryLoaded();
+      }
       changed |= tls != null && tls.reload();
       changed |= forUsers != null && forUsers.reload();
       if (changed) {

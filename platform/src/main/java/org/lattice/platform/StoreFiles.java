@@ -56,6 +56,11 @@ public interface StoreFiles {
 
   Room room();
 
+  /** What a disk keeps free, given its largest store. */
+  static long reserveBytes(long storeBytes) {
+    return (1L << 30) + storeBytes;
+  }
+
   /** Flushes the store first. */
   Image image();
 

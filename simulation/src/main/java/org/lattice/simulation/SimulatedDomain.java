@@ -37,6 +37,7 @@ public final class SimulatedDomain {
   private final String name;
   private final SimulatedNetwork network;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private Runnable beforeRestore = () -> {};
 
   SimulatedDomain(Federation federation, String name) {
     this.federation = federation;
@@ -134,6 +135,11 @@ public final class SimulatedDomain {
                 });
   }
 
+  /** For those that throw the disks away. It runs once the nodes have stopped. */
+  public void beforeEachRestore(Runnable task) {
+    beforeRestore = task;
+  }
+
   /** Throws every disk away. The first {@code restoredNodes} get the backup; the rest are empty. */
   public void restore(ByteString backup, int restoredNodes) {
     restore(List.of(backup), restoredNodes);
@@ -151,6 +157,7 @@ public final class SimulatedDomain {
 
   private void restore(List<ByteString> backups, int restoredNodes, List<SimulatedNode> stopped) {
     stopped.forEach(SimulatedNode::kill);
+    beforeRestore.run();
     federation.observer().restored(name);
     for (SimulatedNode node : stopped) {
       SimulatedStorage disk = new SimulatedStorage(federation.scheduler());

@@ -25,6 +25,19 @@ public interface Keyring extends Trust {
     return false;
   }
 
+  /** Whether it is {@link #blocked} by the operator's own word, and not just retired. */
+  default boolean blockedByOperator(String domain) {
+    return blocked(domain);
+  }
+
+  /**
+   * False while a directory is followed that has not been read since the start. It may list more
+   * than {@link #domains}, so ask this first.
+   */
+  default boolean isComplete() {
+    return true;
+  }
+
   /** Of what must be the same on every node, since any of them may come to lead. */
   String digest();
 

@@ -48,7 +48,7 @@ public final class HostQuestion {
     ConversationCopy copy = copy();
     return shutOut
         || isFinal(version)
-        || !(copy.hosted() || ledger.trusts(copy.host()) || ledger.access().lists(copy, address));
+        || !(copy.hosted() || ledger.mayTrust(copy.host()) || ledger.access().lists(copy, address));
   }
 
   /** Whether the account may know of a copy that lacks its invitation. That grants no access. */

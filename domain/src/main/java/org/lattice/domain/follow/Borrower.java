@@ -81,9 +81,9 @@ public final class Borrower {
   }
 
   private void look() {
+    boolean open = !keyring.isComplete();
     Set<String> others = new TreeSet<>(keyring.domains());
     others.remove(term.ledger().domain());
-    boolean open = false;
     for (String host : others) {
       open |=
           term.ledger().keys().peers().includes(host)
@@ -114,7 +114,7 @@ public final class Borrower {
   }
 
   private boolean isGone(String host) {
-    return !keyring.blocked(host) && links.to(host).isLost();
+    return !keyring.blockedByOperator(host) && links.to(host).isLost();
   }
 
   private void borrow(String host, PeerChannel link) {

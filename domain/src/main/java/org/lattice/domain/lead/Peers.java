@@ -288,9 +288,7 @@ final class Peers implements Outside, Links.Handler {
     takeSigners(host, packet);
     hosting.receive(link, junction == null ? packet : junction.route(link, packet), submission);
     for (ReceivedSegment segment : segments) {
-      boolean ours =
-          recovery.isActive()
-              && Names.isHostedBy(segment.segment().conversation(), ledger.domain());
+      boolean ours = Names.isHostedBy(segment.segment().conversation(), ledger.domain());
       if (!ours || !recover(link, segment)) {
         host.subscription().segment(segment, bulk);
       }
@@ -311,7 +309,7 @@ final class Peers implements Outside, Links.Handler {
           .add(Stored.write(List.of()), link.whileConnected(() -> publisher.report(link, after)));
     }
     recovery.receive(link, packet);
-    if (junction != null && recovery.isActive()) {
+    if (junction != null && (recovery.isActive() || packet.getAnswersCount() > 0)) {
       junction.recover(link, packet);
     }
     fellows.heard(link, packet);

@@ -102,7 +102,7 @@ final class ThroughHome implements Outside, HomeLink.User {
         packet.hasSubmission()
             ? ReceivedSubmission.parse(packet.getSubmission(), link.peer(), ledger.domain(), null)
             : null);
-    if (recovery.isActive()) {
+    if (recovery.isActive() || packet.getSegmentsCount() > 0) {
       recover(link, packet);
     }
   }

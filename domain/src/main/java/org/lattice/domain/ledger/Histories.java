@@ -97,6 +97,10 @@ public final class Histories {
   }
 
   private Block heldBlock(ConversationCopy copy, long version) {
+    Segment patch = Patches.after(store, this, copy, version);
+    if (patch != null) {
+      return resealed(copy, new Block(patch.end(), patch.bytes()));
+    }
     if (version < copy.storedVersion()) {
       served.signedBy(signers.own());
       return served.after(copy, version, () -> resealed(copy, storedBlock(copy, version)));

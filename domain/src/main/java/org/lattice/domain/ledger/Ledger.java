@@ -329,7 +329,12 @@ public final class Ledger {
     return trust.domains().contains(other);
   }
 
-  /** Whether it is also neither blocked nor retired. */
+  /** Whether it is trusted, or a directory that has yet to be read may list it. */
+  public boolean mayTrust(String other) {
+    return !trust.isComplete() || trusts(other);
+  }
+
+  /** Whether it is trusted, and neither blocked nor retired. */
   public boolean federatesWith(String other) {
     return trusts(other) && !trust.blocked(other);
   }

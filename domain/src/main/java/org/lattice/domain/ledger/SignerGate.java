@@ -1,6 +1,5 @@
 package org.lattice.domain.ledger;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
@@ -19,7 +18,6 @@ import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
-import org.lattice.trust.Trust;
 import org.lattice.trust.UntrustedException;
 import org.lattice.trust.proto.TrustProto.Vouching;
 
@@ -91,7 +89,7 @@ public final class SignerGate {
       try {
         VouchedKey key = parse(peer, vouching);
         if (vouching.getCorrectionsCount() > 0) {
-          takeCorrections(peer, key);
+          takeCorrections(peer, key, loop.wallMillis());
         } else {
           take(peer, key, loop.wallMillis());
         }
@@ -130,20 +128,31 @@ public final class SignerGate {
     }
   }
 
-  /** Another follower's could be old ones, so they must add to those that are known here. */
+  /**
+   * Takes a host's corrections from another follower. The host's key may have ended since: {@link
+   * HostClock} follows each only to a time at which that key counted.
+   */
   public void receiveLentCorrections(String host, Vouching lent) {
-    Vouching known =
-        requireNonNullElse(ledger.hostClocks().statement(host), Vouching.getDefaultInstance());
-    if (lent.getCorrectionsCount() > known.getCorrectionsCount()
-        && lent.getCorrectionsList()
-            .subList(0, known.getCorrectionsCount())
-            .equals(known.getCorrectionsList())) {
-      try {
-        takeCorrections(host, parse(host, lent));
-      } catch (UntrustedException _) {
-        // The lender's fault says nothing of the host.
+    try {
+      Vouching known = ledger.hostClocks().statement(host);
+      VouchedKey statement = parse(host, lent);
+      if (lent.getCorrectionsCount() > 0
+          && (known == null || improves(statement, parse(host, known)))) {
+        takeCorrections(host, statement, lent.getCorrections(0).getFromKeyMs());
       }
+    } catch (UntrustedException _) {
+      // The lender's fault says nothing of the host.
     }
+  }
+
+  /** Lent ones could be old, or made with a stolen key. They must take nothing away. */
+  private boolean improves(VouchedKey lent, VouchedKey known) {
+    var before = known.vouching().getCorrectionsList();
+    var now = lent.vouching().getCorrectionsList();
+    boolean adds = now.size() > before.size() && now.subList(0, before.size()).equals(before);
+    return lent.holdsAt(keyring, loop.wallMillis())
+        ? adds || keyring.isRevoked(known.hostKey())
+        : adds && !keyring.replaces(known.hostKey(), lent.hostKey());
   }
 
   /** Why the peer's signer was turned down just now, if it was. The operator may trust it later. */
@@ -201,7 +210,7 @@ public final class SignerGate {
   }
 
   /** Whom the operator trusts. */
-  public Trust trust() {
+  public Keyring trust() {
     return keyring;
   }
 
@@ -267,9 +276,10 @@ public final class SignerGate {
     }
   }
 
-  private void takeCorrections(String host, VouchedKey statement) throws UntrustedException {
+  private void takeCorrections(String host, VouchedKey statement, long atMillis)
+      throws UntrustedException {
     Vouching vouching = statement.vouching();
-    if (statement.holdsAt(keyring, loop.wallMillis())) {
+    if (statement.holdsAt(keyring, atMillis)) {
       clocks.put(host, HostClock.of(statement, signers.verifier));
       if (!vouching.equals(ledger.hostClocks().statement(host))) {
         rounds.add(Stored.write(Stored.put(Keys.CORRECTIONS.of(host), vouching.toByteString())));

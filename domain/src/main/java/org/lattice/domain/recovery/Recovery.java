@@ -3,6 +3,7 @@ package org.lattice.domain.recovery;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.trust.Keyring;
 
 /**
  * After a restore from backup, gets this domain's newer history back from its followers. They hold
@@ -32,13 +34,18 @@ import org.lattice.protocol.proto.FederationProto.Packet;
  * have all heard, and the recovery ends everywhere when it ends at the root.
  */
 public final class Recovery implements Ledger.Listener {
+  /** Stands among the unreported domains for those that are not known yet. */
+  public static final String UNREAD_DIRECTORY = "(the directory is not fetched yet)";
+
   private static final long LOOK_NANOS = 100 * MILLI;
 
   private final LeaderTerm term;
   private final FetchParts fetching;
   private final PeerChannels links;
+  private final Keyring keyring;
   private final Predicate<String> reportedElsewhere;
   private final Cuts cuts;
+  private final Patcher patcher;
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
   private final Set<String> logged = new HashSet<>();
@@ -54,7 +61,10 @@ public final class Recovery implements Ledger.Listener {
     this.term = term;
     this.fetching = fetching;
     this.links = links;
+    this.keyring = fetching.signerGate().trust();
     this.cuts = new Cuts(term, fetching.time());
+    this.patcher = new Patcher(term, fetching.signerGate(), links);
+    patcher.start();
     this.look = new Alarm(term.loop(), this::look);
     this.active = term.ledger().isRecovering();
     if (active) {
@@ -72,7 +82,15 @@ public final class Recovery implements Ledger.Listener {
   }
 
   public List<String> unreported() {
-    return active ? term.ledger().unreported() : List.of();
+    if (!active) {
+      return List.of();
+    }
+    boolean complete = keyring.isComplete();
+    List<String> unreported = new ArrayList<>(term.ledger().unreported());
+    if (!complete) {
+      unreported.addFirst(UNREAD_DIRECTORY);
+    }
+    return unreported;
   }
 
   /** Takes a segment of one of our own conversations. Returns false if none is expected. */
@@ -81,7 +99,7 @@ public final class Recovery implements Ledger.Listener {
     if (witness != null) {
       witness.fetcher.segment(segment, false);
     }
-    return witness != null;
+    return witness != null || patcher.segment(link, segment.segment());
   }
 
   /** The rest of a packet, after its segments. */
@@ -148,14 +166,15 @@ public final class Recovery implements Ledger.Listener {
     if (!active) {
       return;
     }
-    List<String> unreported = unreported();
+    boolean complete = keyring.isComplete();
+    List<String> unreported = term.ledger().unreported();
     for (String peer : unreported) {
       boolean done = term.ledger().keys().hasHosted() ? hear(peer) : awaitElsewhere(peer);
       if (done && logged.add(peer)) {
         term.rounds().add(Stored.write(Stored.put(Keys.RECOVERY.of(peer), ByteString.EMPTY)));
       }
     }
-    if (unreported.isEmpty()) {
+    if (complete && unreported.isEmpty()) {
       term.rounds().add(Stored.write(Stored.delete(Keys.RECOVERY.of())));
     } else {
       look.after(LOOK_NANOS);

@@ -25,6 +25,7 @@ import org.lattice.domain.placing.Placer;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.push.Pusher;
+import org.lattice.domain.recovery.HoleSearch;
 import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -174,6 +175,7 @@ public final class Services {
     mapLog.open();
     sessions.open();
     muster.look();
+    new HoleSearch(scope, ledger, leadership::request).start();
     scope.execute(() -> agreement.start(background));
   }
 

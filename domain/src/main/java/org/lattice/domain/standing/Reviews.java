@@ -82,7 +82,7 @@ final class Reviews implements Standings.Table {
       if (ledger.documents().advance(copy)) {
         return true;
       }
-      if (declines(copy, keys)) {
+      if (declines(copy, keys) || awaitsDirectory(copy, keys)) {
         return skip();
       }
       Set<String> missing = missing(copy, keys);
@@ -156,6 +156,13 @@ final class Reviews implements Standings.Table {
         .store()
         .scan(Keys.ACCOUNT.of(), Keys.end(Keys.ACCOUNT.of()), (key, _) -> !accounts.add(key));
     return accounts.isEmpty();
+  }
+
+  /** Calling an owner undelivered would let an editor take over. */
+  private boolean awaitsDirectory(ConversationCopy copy, List<byte[]> keys) {
+    return keys.stream()
+        .map(key -> Names.domainOf(address(copy, key)))
+        .anyMatch(domain -> ledger.mayTrust(domain) && !ledger.trusts(domain));
   }
 
   /** Some rows of one conversation. */

@@ -57,23 +57,31 @@ public final class DirectoryFollower implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Before a process opens its keys: replaces a damaged {@code learned.pem}, if it can. */
+  /**
+   * Before a process opens its keys: fetches a missing or damaged {@code learned.pem}, if it can.
+   */
   public static void mend(KeysFolder folder) {
     var files = new JoinedDirectory(folder);
     try {
       if (Files.exists(folder.learnedFile())
-          && files.joined().filter(files::hasDamagedLearning).isPresent()) {
+          ? files.joined().filter(files::hasDamagedLearning).isPresent()
+          : files.isFollowed()) {
         URI url = URI.create(files.following().getUrl());
         files.learn(new DirectorySource(url).fetch(), Instant.now());
-        LOG.warn("Replaced the damaged {}", folder.learnedFile());
+        LOG.info("Fetched {}, which was missing or damaged", folder.learnedFile());
       }
     } catch (IOException e) {
-      LOG.warn("Cannot replace {}: {}", folder.learnedFile(), e.getMessage());
+      LOG.warn("Cannot fetch {}: {}", folder.learnedFile(), e.getMessage());
     }
   }
 
   public void start() {
-    var _ = thread.scheduleWithFixedDelay(this::look, 0, 1, SECONDS);
+    start(() -> {});
+  }
+
+  /** {@code fetched} runs after each good fetch, once the folder has what that taught. */
+  public void start(Runnable fetched) {
+    var _ = thread.scheduleWithFixedDelay(() -> look(fetched), 0, 1, SECONDS);
   }
 
   @Override
@@ -92,7 +100,7 @@ public final class DirectoryFollower implements AutoCloseable {
     return all;
   }
 
-  private void look() {
+  private void look(Runnable fetched) {
     if (state == null && !Files.exists(folder.directoryFile())) {
       return;
     }
@@ -112,6 +120,7 @@ public final class DirectoryFollower implements AutoCloseable {
         fetch(URI.create(now.joined().getUrl()));
         var _ = read();
         failure = null;
+        fetched.run();
       }
     } catch (IOException | RuntimeException e) {
       failure = requireNonNullElse(e.getMessage(), e.toString());

@@ -43,7 +43,6 @@ final class RocksFiles implements StoreFiles {
   /** A table's end holds its properties, among them a random id of the process that wrote it. */
   private static final int TABLE_END_BYTES = 8 << 10;
 
-  private static final long LEAST_RESERVE_BYTES = 1L << 30;
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** This process's open stores. They compact one at a time, which may double the largest. */
@@ -67,7 +66,7 @@ final class RocksFiles implements StoreFiles {
   @Override
   public Room room() {
     long bytes = measure();
-    long reserve = LEAST_RESERVE_BYTES + Collections.max(SIZES.values());
+    long reserve = StoreFiles.reserveBytes(Collections.max(SIZES.values()));
     return new Room(bytes, folder.toFile().getUsableSpace() - reserve);
   }
 

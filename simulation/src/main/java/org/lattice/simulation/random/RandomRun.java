@@ -32,6 +32,7 @@ public final class RandomRun {
   private static final int SEEDS_PER_INBOX_CHECK = 7;
 
   private static final int SEEDS_PER_LARGE_STORE = 3;
+  private static final int SEEDS_PER_LATE_DIRECTORY = 4;
 
   private final World world;
 
@@ -78,6 +79,9 @@ public final class RandomRun {
     SplittableRandom others = new SplittableRandom(Long.reverseBytes(seed));
     uploads = new Uploads(world, new Dice(others.split()));
     starvation = new Starvation(world, new Dice(others.split()));
+    if (seed % SEEDS_PER_LATE_DIRECTORY == 0) {
+      new LateDirectory(world, new Dice(others.split())).begin();
+    }
   }
 
   public static Outcome of(long seed) {

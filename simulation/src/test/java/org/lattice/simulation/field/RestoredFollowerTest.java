@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
@@ -104,6 +103,25 @@ class RestoredFollowerTest {
   }
 
   @Test
+  void alsoIfTheDirectoryHasRetiredTheHost() {
+    loseTheHost();
+    federation.trust().retire(A);
+    restore();
+
+    assertThat(version(B)).isEqualTo(2);
+  }
+
+  @Test
+  void alsoIfTheDirectoryIsReadLongAfterTheStart() {
+    loseTheHost();
+    federation.trust().forgetDirectory(B);
+    restore();
+    federation.trust().readDirectory(B);
+
+    federation.await("b.test has it", ofMinutes(2), () -> version(B) == 2);
+  }
+
+  @Test
   void aFollowerThatComesBackAfterTheRecoveryWasEndedStillGivesIt() {
     List.of(A, C, D).forEach(federation::linkDown);
     restore();
@@ -145,9 +163,6 @@ class RestoredFollowerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "48.2: corrections are taken only while the key that signed them counts",
-      withExceptions = AssertionError.class)
   void theCorrectionsComeWithItThoughTheHostsKeyHasEnded() {
     loseTheHostAfterItCorrectsItsClock();
     Signer hostsKey = federation.trust().keyring(A).own();

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Role;
+import org.lattice.domain.recovery.Recovery;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.Story;
@@ -59,6 +60,23 @@ class RestoredHostTest extends Story {
     assertThat(host.leader().domain().inspector().status().unreported()).containsExactly(B);
 
     federation.heal(B);
+    awaitText(bob, ">late" + "x".repeat(9));
+  }
+
+  @Test
+  void editsWaitUntilTheDirectoryHasSaidWhoMayHoldTheTail() {
+    ByteString backup = backUp(host);
+    writeUpTo(10);
+    host.beforeEachRestore(() -> federation.trust().forgetDirectory(A));
+    host.restore(backup, 3);
+
+    OpenConversation late = federation.user(ALICE).open(PAD);
+    type(late, "late");
+    federation.runFor(Duration.ofMinutes(1));
+    assertThat(host.leader().domain().inspector().status().unreported())
+        .containsExactly(Recovery.UNREAD_DIRECTORY);
+
+    federation.trust().readDirectory(A);
     awaitText(bob, ">late" + "x".repeat(9));
   }
 

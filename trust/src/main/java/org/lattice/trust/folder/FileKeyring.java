@@ -1,6 +1,5 @@
 package org.lattice.trust.folder;
 
-import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -28,11 +27,13 @@ public final class FileKeyring implements Keyring {
       RootTrust trust,
       Set<String> blocked,
       DirectoryTrust directory,
+      boolean following,
       String digest) {}
 
   private final String domain;
   private final InstantSource clock;
   private final Watched<State> state;
+  private volatile boolean fetched;
 
   private FileKeyring(KeysFolder folder, InstantSource clock) throws KeysException {
     String name = folder.domain();
@@ -69,8 +70,9 @@ public final class FileKeyring implements Keyring {
         new State(
             SigningKeys.read(folder, trust),
             trust,
-            Set.copyOf(Sets.union(folder.blocked(), directory.retired())),
+            Set.copyOf(folder.blocked()),
             directory,
+            new JoinedDirectory(folder).isFollowed(),
             readDigest(folder, directory));
     if (previous != null) {
       trust.warmFrom(previous.trust());
@@ -104,6 +106,16 @@ public final class FileKeyring implements Keyring {
     return state.reload();
   }
 
+  /** The directory has been fetched, and what it taught has been loaded. */
+  public void directoryLoaded() {
+    fetched = true;
+  }
+
+  @Override
+  public boolean isComplete() {
+    return fetched || !state.get().following();
+  }
+
   public String domain() {
     return domain;
   }
@@ -120,6 +132,12 @@ public final class FileKeyring implements Keyring {
 
   @Override
   public boolean blocked(String other) {
+    State now = state.get();
+    return now.blocked().contains(other) || now.directory().retired().contains(other);
+  }
+
+  @Override
+  public boolean blockedByOperator(String other) {
     return state.get().blocked().contains(other);
   }
 

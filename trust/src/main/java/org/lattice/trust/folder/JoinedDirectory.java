@@ -30,6 +30,10 @@ public record JoinedDirectory(KeysFolder folder) {
         : Optional.empty();
   }
 
+  public boolean isFollowed() throws KeysException {
+    return joined().filter(joined -> !joined.getUrl().isEmpty()).isPresent();
+  }
+
   /** Of a directory that the operator has not left. */
   public Joined following() throws KeysException {
     return joined()

@@ -117,6 +117,25 @@ public final class TestFederation {
     member(by).setBlocking();
   }
 
+  /** As a directory that every domain follows. */
+  public void retire(String domain) {
+    for (Member member : members.values()) {
+      if (!member.domain.equals(domain)) {
+        member.retired.add(domain);
+        member.setBlocking();
+      }
+    }
+  }
+
+  /** Until {@link #readDirectory}, it knows no other domain, as on new machines. */
+  public void forgetDirectory(String domain) {
+    member(domain).setComplete(false);
+  }
+
+  public void readDirectory(String domain) {
+    member(domain).setComplete(true);
+  }
+
   /** From now on {@code by} is without a root for the domain, as if it never had one. */
   public void lackRoot(String by, String domain) {
     member(by).setRoots(domain, List.of());
@@ -186,7 +205,9 @@ public final class TestFederation {
     private final Map<String, List<X509Certificate>> exceptions = new TreeMap<>();
     private final Map<Roots.Issued, Long> imported = new HashMap<>();
     private final Set<PublicKey> removed = new HashSet<>();
+    private final Set<String> retired = new HashSet<>();
     private boolean blocking;
+    private boolean complete = true;
     private @Nullable RootTrust derivedFrom;
     private RootTrust derived = trust;
 
@@ -202,6 +223,11 @@ public final class TestFederation {
       derivedFrom = null;
     }
 
+    void setComplete(boolean now) {
+      complete = now;
+      derivedFrom = null;
+    }
+
     /** As in a keys folder, a change of blocks gives another instance of the roots. */
     void setBlocking() {
       blocking = true;
@@ -210,12 +236,13 @@ public final class TestFederation {
 
     /** Members without exceptions share one instance, and so its verdicts. */
     private RootTrust trust() {
-      if (exceptions.isEmpty() && imported.isEmpty() && !blocking) {
+      if (exceptions.isEmpty() && imported.isEmpty() && !blocking && complete) {
         return trust;
       }
       if (!trust.equals(derivedFrom)) {
         var roots = LinkedHashMultimap.create(trust.roots().byDomain());
         exceptions.forEach(roots::replaceValues);
+        roots.keySet().removeIf(name -> !complete && !name.equals(domain));
         Map<Roots.Issued, Long> revoked = new HashMap<>(revokedMillis);
         revoked.putAll(imported);
         derivedFrom = trust;
@@ -259,7 +286,17 @@ public final class TestFederation {
 
     @Override
     public boolean blocked(String other) {
+      return blocked.contains(other) || retired.contains(other);
+    }
+
+    @Override
+    public boolean blockedByOperator(String other) {
       return blocked.contains(other);
+    }
+
+    @Override
+    public boolean isComplete() {
+      return complete;
     }
 
     @Override
