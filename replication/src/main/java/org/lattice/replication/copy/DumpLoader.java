@@ -18,6 +18,7 @@ public final class DumpLoader {
   private long offset;
   private long rowCount;
   private int checksum;
+  private int tag;
   private boolean complete;
 
   public DumpLoader(Store store) {
@@ -86,6 +87,7 @@ public final class DumpLoader {
           "the copy has format " + format + ", and this release reads up to " + StoreFormat.NEWEST,
           null);
     }
+    tag = format;
     unread = unread.substring(DumpFormat.PREAMBLE_BYTES);
     offset = DumpFormat.PREAMBLE_BYTES;
   }
@@ -121,6 +123,7 @@ public final class DumpLoader {
     check(block.hasHead() == (offset == DumpFormat.PREAMBLE_BYTES));
     if (block.hasHead()) {
       head = block.getHead();
+      check(StoreFormat.tag(head.getFormat()) == tag); // No checksum covers the preamble.
     } else if (block.hasRows()) {
       DumpBlock.Rows rows = block.getRows();
       check(rows.getKeysCount() == rows.getValuesCount());
