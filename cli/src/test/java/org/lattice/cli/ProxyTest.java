@@ -123,7 +123,6 @@ class ProxyTest {
   void aZipHasItsLength(@TempDir Path saved) throws Exception {
     String path = "/v1/conversations/alpha.test/zipped";
     String bytes = "x".repeat(300_000);
-    String span = "{\"text\":\"\\uFFFC\",\"attributes\":{\"file\":\"%s\"}}";
     post("/v1/conversations", "{\"name\":\"zipped\",\"text\":\"hello\"}");
     var upload =
         asAlice(node.url().getPort(), path + "/files?name=x")
@@ -131,7 +130,8 @@ class ProxyTest {
     assertThat(HTTP.send(upload.build(), BodyHandlers.discarding()).statusCode()).isEqualTo(201);
     for (String named : List.of(bytes, "nobody has this")) {
       String digest = Hashing.sha256().hashString(named, UTF_8).toString();
-      post(path + "/messages", "{\"spans\":[" + String.format(span, digest) + "]}");
+      String span = "{\"text\":\"\\uFFFC\",\"attributes\":{\"file\":\"%s\"}}".formatted(digest);
+      post(path + "/messages", "{\"spans\":[" + span + "]}");
     }
     try (Proxy nginx = Proxy.nginx(dir, "", passTo(node.url().getPort()))) {
       var zip =
