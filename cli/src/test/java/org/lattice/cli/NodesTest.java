@@ -3,6 +3,8 @@ package org.lattice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.network.Addresses;
 import org.lattice.network.Ports;
+import org.lattice.node.NodeConfig;
 import org.lattice.node.launch.JvmOptions;
 import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
@@ -77,6 +80,19 @@ class NodesTest {
         assertThat(Run.on(last.process().config(), "status").fails())
             .as("only its data folder names the node that is left")
             .containsPattern(added.url() + " +\\d");
+
+        // An emptied node's map gives node 3 no copy.
+        added.process().kill();
+        Path emptied = last.process().config();
+        MoreFiles.deleteRecursively(
+            NodeConfig.read(emptied).paths().data(), RecursiveDeleteOption.ALLOW_INSECURE);
+        last.process().start();
+        await()
+            .atMost(User.PATIENCE)
+            .ignoreExceptions()
+            .until(() -> !last.admin().status().serving());
+        assertThat(Run.on(own, "may-stop").fails()).contains("serving");
+        assertThat(Run.on(own, "replace-node").fails()).contains("must be serving");
       } finally {
         added.process().kill();
       }

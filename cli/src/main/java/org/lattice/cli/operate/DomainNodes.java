@@ -52,6 +52,8 @@ final class DomainNodes {
   }
 
   DomainStatus ask() {
+    // The map learns of a new name only once the root serves, so the file's is always tried first.
+    config.members().forEach((node, member) -> urls.replace(node, member.url()));
     SortedMap<Integer, CompletableFuture<Answer>> asked = new TreeMap<>();
     Placement placement = askRest(asked).placement();
     if (placement != null && placement.version() > 0) {

@@ -31,24 +31,43 @@ record DomainStatus(String domain, List<Answer> nodes) {
   record Answer(
       int node, URI url, String state, @Nullable NodeStatus status, @Nullable String error) {}
 
-  /** The latest that any node knows, from one that hears most. */
+  /** That of a serving root, or failing that, the latest that any node knows. */
   @Nullable Placement placement() {
-    return statuses()
+    return rootsPlacement().or(() -> latest(statuses())).orElse(null);
+  }
+
+  /** Any other node may have an empty or an old disk, and so a map that lacks copies. */
+  private Optional<Placement> rootsPlacement() {
+    return latest(statuses().filter(DomainStatus::servesRoot));
+  }
+
+  private static boolean servesRoot(NodeStatus node) {
+    return node.shards().stream().anyMatch(copy -> copy.shard() == ShardMap.ROOT && copy.serving());
+  }
+
+  /** From the node that hears most. */
+  private static Optional<Placement> latest(Stream<NodeStatus> among) {
+    return among
         .map(NodeStatus::placement)
         .filter(Objects::nonNull)
         .max(
             comparingLong(Placement::version)
                 .thenComparingLong(
-                    one -> one.nodes().stream().filter(Placement.Node::answering).count()))
-        .orElse(null);
+                    one -> one.nodes().stream().filter(Placement.Node::answering).count()));
   }
 
-  /** The nodes that share a shard with this one. */
+  /** The nodes that share a shard with this one. Unless a serving root says which, any may. */
   List<Integer> siblingsOf(int node) {
-    Placement placement = placement();
-    return placement != null
-        ? placement.siblingsOf(node)
-        : nodes.stream().map(Answer::node).filter(other -> other != node).toList();
+    return rootsPlacement()
+        .map(placement -> placement.siblingsOf(node))
+        .orElseGet(() -> nodes.stream().map(Answer::node).filter(other -> other != node).toList());
+  }
+
+  /** Whether the serving root has no such node, and so knows nothing of what it holds. */
+  boolean disowns(int node) {
+    return rootsPlacement()
+        .filter(placement -> placement.nodes().stream().noneMatch(one -> one.node() == node))
+        .isPresent();
   }
 
   /** A node whose history has split from the leader's serves no clients, but keeps the log. */

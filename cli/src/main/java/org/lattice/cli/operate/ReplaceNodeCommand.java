@@ -20,6 +20,11 @@ public final class ReplaceNodeCommand extends DomainCommand {
       throw new IOException(
           "both other nodes must be serving, or this one may hold the only copy of an edit");
     }
+    if (status.disowns(config.index())) {
+      throw new IOException(
+          "the serving nodes have no node %d, so they would not rebuild it. It was removed, or they were restored or set up without it"
+              .formatted(config.index()));
+    }
     NodeData.setAside(config).ifPresent(aside -> out().println("The old data is in " + aside));
     out()
         .printf(
