@@ -125,7 +125,7 @@ final class ShardHardware implements Machine {
   @Override
   public Equipment equip(int shard) {
     NettyLoop loop = shard == ShardMap.ROOT || hardware.cores() == 1 ? shared.loop() : nextLoop();
-    DataFolder folder = open(shard, loop);
+    DataFolder folder = data.computeIfAbsent(shard, _ -> folders.open(shard, loop::execute));
     return new Equipment(
         loop,
         hardware.storage().apply(folder.storage(), loop),
@@ -203,17 +203,6 @@ final class ShardHardware implements Machine {
         .map(relay -> loop.equals(theirs) ? relay : new CrossThreadPort(loop, theirs, relay))
         .<RelayPort>map(port -> new MeteredPort(loop, port))
         .toList();
-  }
-
-  private DataFolder open(int shard, NettyLoop loop) {
-    try {
-      if (!data.containsKey(shard)) {
-        data.put(shard, folders.open(shard, loop::execute));
-      }
-      return requireNonNull(data.get(shard));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**

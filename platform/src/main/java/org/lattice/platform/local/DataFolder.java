@@ -5,6 +5,7 @@ import static java.lang.Thread.NORM_PRIORITY;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ public final class DataFolder implements AutoCloseable {
   private static final int READERS = 16;
 
   private final Path index;
-  private final FileChannel lock;
+  private final Closeable lock;
   private final MachineMemory memory;
   private final ThreadWorker urgent;
   private final ThreadWorker background;
@@ -29,7 +30,12 @@ public final class DataFolder implements AutoCloseable {
   private final RocksStore store;
   private final Storage storage;
 
-  private DataFolder(Path folder, FileChannel lock, MachineMemory memory, Executor loop) {
+  private DataFolder(Path folder, Closeable lock, MachineMemory memory, Executor loop) {
+    this(folder, lock, memory, loop, () -> {});
+  }
+
+  private DataFolder(
+      Path folder, Closeable lock, MachineMemory memory, Executor loop, Runnable require) {
     this.index = folder.resolve("index");
     this.lock = lock;
     this.memory = memory;
@@ -39,10 +45,11 @@ public final class DataFolder implements AutoCloseable {
     readers = new ThreadWorker(ThreadWorker.threads("reader", READERS, NORM_PRIORITY), loop);
     store = new RocksStore(folder.resolve("store"));
     store.setReaders(readers);
+    store.beforeOpening(require);
     storage =
         new Storage(
-            new FileDisk(folder.resolve("log")),
-            new FileDisk(folder),
+            new FileDisk(folder.resolve("log"), require),
+            new FileDisk(folder, require),
             store,
             memory.bytes(),
             urgent,
@@ -80,10 +87,19 @@ public final class DataFolder implements AutoCloseable {
     return new DataFolder(folder, lock(folder), MachineMemory.ofUnfinished(folder), Runnable::run);
   }
 
-  private static FileChannel lock(Path folder) throws IOException {
+  /** One inside a folder that is locked. {@code require} throws unless it has been made. */
+  static DataFolder openWithin(Path folder, Executor loop, Runnable require) {
+    return new DataFolder(folder, () -> {}, MachineMemory.of(folder), loop, require);
+  }
+
+  static void make(Path folder) throws IOException {
     Files.createDirectories(folder.resolve("log"));
     Files.createDirectories(folder.resolve("store"));
     Folders.sync(folder);
+  }
+
+  private static FileChannel lock(Path folder) throws IOException {
+    make(folder);
     FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {
       lock.close();

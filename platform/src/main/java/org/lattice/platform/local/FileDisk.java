@@ -19,9 +19,15 @@ import org.lattice.platform.StorageException;
 /** A folder. One that is missing lists no files, and takes none. */
 public final class FileDisk implements Disk {
   private final Path folder;
+  private final Runnable beforeOpening;
 
   public FileDisk(Path folder) {
+    this(folder, () -> {});
+  }
+
+  FileDisk(Path folder, Runnable beforeOpening) {
     this.folder = folder;
+    this.beforeOpening = beforeOpening;
   }
 
   @Override
@@ -37,6 +43,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public File open(String name) {
+    beforeOpening.run();
     Path path = folder.resolve(name);
     try {
       FileChannel.open(path, CREATE, WRITE).close();

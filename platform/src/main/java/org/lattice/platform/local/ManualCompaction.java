@@ -1,5 +1,6 @@
 package org.lattice.platform.local;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -23,22 +24,23 @@ final class ManualCompaction {
 
   private @Nullable CompactRangeOptions running;
 
-  /** Cancels the last. */
-  synchronized void begin(Consumer<CompactRangeOptions> work) {
+  /** Cancels the last at once, and takes its turn when it is {@code due}. */
+  synchronized void begin(CompletableFuture<Void> due, Consumer<CompactRangeOptions> work) {
     cancel();
     CompactRangeOptions options = new CompactRangeOptions();
     options.setCanceled(false).setExclusiveManualCompaction(false).setAllowWriteStall(true);
     running = options;
-    TURNS.execute(
-        () -> {
-          try {
-            work.accept(options);
-          } catch (StorageException _) {
-            // The store has been closed, or has told its listener.
-          } finally {
-            end(options);
-          }
-        });
+    var _ = due.thenRun(() -> TURNS.execute(() -> takeTurn(work, options)));
+  }
+
+  private void takeTurn(Consumer<CompactRangeOptions> work, CompactRangeOptions options) {
+    try {
+      work.accept(options);
+    } catch (StorageException _) {
+      // The store has been closed, or has told its listener.
+    } finally {
+      end(options);
+    }
   }
 
   synchronized void cancel() {

@@ -3,6 +3,7 @@ package org.lattice.platform.local;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -48,6 +49,7 @@ final class RocksStore implements DurableStore {
   private volatile Consumer<StorageException> listener = _ -> {};
   private @Nullable Database database;
   private @Nullable Worker readers;
+  private Runnable beforeOpening = () -> {};
 
   private record Database(RocksDB rocks, RocksOptions options) {}
 
@@ -62,6 +64,7 @@ final class RocksStore implements DurableStore {
 
   @Override
   public void open() {
+    beforeOpening.run();
     files.dropImages();
     Manifest.checkTypes(folder);
     RocksOptions options = new RocksOptions();
@@ -108,7 +111,10 @@ final class RocksStore implements DurableStore {
 
   @Override
   public void compact(Batch afterwards) {
+    // A view that is open now would keep the deleted rows in the new tables.
     compaction.begin(
+        CompletableFuture.allOf(
+            views.stream().map(view -> view.closed).toArray(CompletableFuture<?>[]::new)),
         options ->
             call(
                 db -> {
@@ -125,6 +131,10 @@ final class RocksStore implements DurableStore {
   @Override
   public long tableBytes() {
     return call(db -> db.rocks.getLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  void beforeOpening(Runnable task) {
+    beforeOpening = task;
   }
 
   void setReaders(Worker readers) {
@@ -286,6 +296,7 @@ final class RocksStore implements DurableStore {
   private final class RocksView implements View {
     private final RocksDB rocks;
     private final Snapshot snapshot;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final ReadOptions options;
 
     /** Kept between scans, since each seek would read any huge row that lies ahead once more. */
@@ -351,6 +362,7 @@ final class RocksStore implements DurableStore {
             rows.close();
             options.close();
             rocks.releaseSnapshot(snapshot);
+            closed.complete(null);
           }
         }
       } finally {

@@ -3,6 +3,7 @@ package org.lattice.platform.local;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 
@@ -47,11 +49,34 @@ public final class ShardFolders {
     }
   }
 
-  /** It is made empty if it is missing. */
-  public synchronized DataFolder open(int shard, Executor loop) throws IOException {
-    DataFolder data = DataFolder.open(folder.resolve(Integer.toString(shard)), loop);
-    syncNames();
-    return data;
+  /**
+   * It is made empty if it is missing. If the disk fails at that, it is the opening of its files
+   * that fails, which its log reports and repeats. The root's folder must be locked.
+   */
+  public synchronized DataFolder open(int shard, Executor loop) {
+    Path own = folder.resolve(Integer.toString(shard));
+    Supplier<Path> made = Suppliers.memoize(() -> make(own));
+    try {
+      var _ = made.get();
+    } catch (StorageException _) {
+      // Opening its files tries again.
+    }
+    return DataFolder.openWithin(
+        own,
+        loop,
+        () -> {
+          var _ = made.get();
+        });
+  }
+
+  private synchronized Path make(Path own) {
+    try {
+      DataFolder.make(own);
+      syncNames();
+      return own;
+    } catch (IOException e) {
+      throw FileDisk.failure("make", own, e);
+    }
   }
 
   /**

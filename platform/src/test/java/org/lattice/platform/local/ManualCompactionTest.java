@@ -20,18 +20,8 @@ class ManualCompactionTest {
     RocksStore store = new RocksStore(dir);
     store.open();
     try {
-      Random random = new Random(1);
-      Store.Batch half = new Store.Batch();
-      for (int row = 0; row < 4000; row++) {
-        byte[] value = new byte[1000];
-        random.nextBytes(value);
-        store.write(new Store.Batch().put(Ints.toByteArray(row), value));
-        half.delete(Ints.toByteArray(row & ~1));
-      }
-      store.flush();
-      store.write(half);
-      store.flush();
-      assertThat(store.tableBytes()).isGreaterThan(4_000_000);
+      fill(store);
+      deleteHalf(store);
 
       // One that is abandoned must not fail the store.
       store.compact(new Store.Batch());
@@ -39,14 +29,65 @@ class ManualCompactionTest {
       store.open();
       store.compact(new Store.Batch());
       store.compact(new Store.Batch().put(DONE, DONE));
-      while (store.get(DONE) == null) {
-        Thread.sleep(5);
-      }
+      awaitDone(store);
 
       assertThat(store.tableBytes()).isBetween(2_000_000L, 2_200_000L);
       assertThat(store.get(Ints.toByteArray(1))).hasSize(1000);
     } finally {
       store.close();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aViewFromBeforeTheDeletionOnlyPutsItOff(@TempDir Path dir, @TempDir Path otherDir)
+      throws InterruptedException {
+    RocksStore store = new RocksStore(dir);
+    RocksStore other = new RocksStore(otherDir);
+    store.open();
+    other.open();
+    try {
+      fill(store);
+      var view = store.view();
+      deleteHalf(store);
+
+      store.compact(new Store.Batch().put(DONE, DONE));
+      // They take turns, so the first has had its chance once this one is done.
+      other.compact(new Store.Batch().put(DONE, DONE));
+      awaitDone(other);
+      view.close();
+
+      awaitDone(store);
+      assertThat(store.tableBytes()).isBetween(2_000_000L, 2_200_000L);
+    } finally {
+      store.close();
+      other.close();
+    }
+  }
+
+  private static void fill(RocksStore store) {
+    Random random = new Random(1);
+    for (int row = 0; row < 4000; row++) {
+      byte[] value = new byte[1000];
+      random.nextBytes(value);
+      store.write(new Store.Batch().put(Ints.toByteArray(row), value));
+    }
+    store.flush();
+  }
+
+  private static void deleteHalf(RocksStore store) {
+    Store.Batch half = new Store.Batch();
+    for (int row = 0; row < 4000; row += 2) {
+      half.delete(Ints.toByteArray(row));
+    }
+    store.write(half);
+    store.flush();
+    assertThat(store.tableBytes()).isGreaterThan(4_000_000);
+  }
+
+  private static void awaitDone(RocksStore store) throws InterruptedException {
+    while (store.get(DONE) == null) {
+      Thread.sleep(5);
     }
   }
 }
