@@ -25,10 +25,12 @@ public final class Tunnel {
   private final Tunnels tunnels;
   private final Loop loop;
   private final Limits limits;
+  private final SharedWindow shared;
   private final int address;
   private final long id;
   private final Alarm tick;
   private final Queue<MessageLite> unsent = new ArrayDeque<>();
+  private final Queue<Runnable> afterSending = new ArrayDeque<>(0);
   private final Runnable flush = this::flush;
   private final Alarm gap;
   private Consumer<ByteString> items = _ -> {};
@@ -64,6 +66,7 @@ public final class Tunnel {
     this.tunnels = tunnels;
     this.loop = loop;
     this.limits = limits;
+    this.shared = tunnels.windowTo(address);
     this.address = address;
     this.id = id;
     this.tick = new Alarm(loop, this::tick);
@@ -102,6 +105,12 @@ public final class Tunnel {
     return unsentBytes;
   }
 
+  /** Runs the task in a turn of its own, once no item waits here. That is so at its end too. */
+  public void whenSent(Runnable task) {
+    afterSending.add(task);
+    tellIfSent();
+  }
+
   public boolean hasEnded() {
     return ended;
   }
@@ -114,6 +123,8 @@ public final class Tunnel {
       unsentBytes = 0;
       tick.cancel();
       tunnels.close(address, id);
+      shared.ended(this, sentBytes - confirmedBytes);
+      tellIfSent();
     }
   }
 
@@ -136,16 +147,28 @@ public final class Tunnel {
     } else if (packet.getNumber() == receivedPackets) {
       receivedPackets++;
       silentTicks = 0;
-      confirmedBytes = packet.getTakenBytes();
+      long freed = packet.getTakenBytes() - confirmedBytes;
+      confirmedBytes += freed;
+      shared.confirmed(freed);
+      long takenBefore = takenBytes;
       for (int i = 0; i < packet.getItemsCount() && !ended; i++) {
         takenBytes += weight(packet.getItems(i));
         items.accept(packet.getItems(i));
+      }
+      if (takenBytes > takenBefore && !ended) {
+        shared.taken(this, takenBytes - takenBefore);
       }
       if (takenBytes - reportedBytes >= limits.windowBytes() / 4) {
         sendPacketSoon();
       } else if (canSend()) {
         flushSoon();
       }
+    }
+  }
+
+  void reportTaken() {
+    if (takenBytes > reportedBytes) {
+      sendPacketSoon();
     }
   }
 
@@ -179,7 +202,7 @@ public final class Tunnel {
     }
   }
 
-  private void flush() {
+  void flush() {
     flushDue = false;
     flushedNanos = loop.nanos();
     while (!ended && (packetDue || canSend())) {
@@ -194,16 +217,26 @@ public final class Tunnel {
         packet.addItems(item);
         unsentBytes -= weight(item);
         sentBytes += weight(item);
+        shared.sent(weight(item));
       }
       packetDue = false;
       sentSinceTick = true;
       reportedBytes = takenBytes;
       tunnels.send(address, packet);
     }
+    tellIfSent();
+  }
+
+  private void tellIfSent() {
+    while (unsent.isEmpty() && !afterSending.isEmpty()) {
+      loop.execute(afterSending.remove());
+    }
   }
 
   private boolean canSend() {
-    return !unsent.isEmpty() && sentBytes - confirmedBytes < limits.windowBytes();
+    return !unsent.isEmpty()
+        && sentBytes - confirmedBytes < limits.windowBytes()
+        && shared.admits(this);
   }
 
   private static int weight(ByteString item) {

@@ -3,6 +3,7 @@ package org.lattice.domain.passage;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lattice.domain.ledger.Stored;
@@ -26,6 +27,7 @@ public final class Tunnels implements Siblings.Receiver {
   private final Tunnel.Limits limits;
   private final Owner owner;
   private final Map<Long, Tunnel> open = new LinkedHashMap<>();
+  private final Map<Integer, SharedWindow> windows = new HashMap<>();
 
   /** Hears what belongs to no open tunnel. */
   public interface Owner {
@@ -91,6 +93,10 @@ public final class Tunnels implements Siblings.Receiver {
   long leisurelyGapNanos() {
     double busy = (load.share() - EASY_SHARE) / (BUSY_SHARE - EASY_SHARE);
     return (long) (LONGEST_GAP_NANOS * Math.clamp(busy, 0, 1));
+  }
+
+  SharedWindow windowTo(int address) {
+    return windows.computeIfAbsent(address, _ -> new SharedWindow());
   }
 
   void send(int address, TunnelPacket.Builder packet) {

@@ -111,6 +111,24 @@ final class TunnelTest implements Tunnels.Owner {
     assertThat(network.bytesSent()).isLessThan(3 << 20);
   }
 
+  @Test
+  void manyTunnelsShareOneWindowAndNoneWaitsForATick() {
+    Tunnels many = tunnels(0, sender);
+    ToGateway piece = update(1, 200_000);
+    receiver.pause();
+    for (int i = 0; i < 300; i++) {
+      new OutwardItems(sender, many.open(1)).send(piece);
+    }
+    scheduler.runFor(ofMillis(10));
+    assertThat(network.bytesSent()).isLessThan(9 << 20);
+
+    receiver.resume();
+    scheduler.runFor(ofMillis(100));
+
+    assertThat(received.size()).isEqualTo(300);
+    assertThat(failed).isEmpty();
+  }
+
   @Override
   public void accepted(Tunnel other) {
     other.listen(new OutwardItems.Reader(received::add)::read, () -> failed.add("receiver"));

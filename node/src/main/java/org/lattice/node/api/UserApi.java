@@ -163,7 +163,9 @@ public final class UserApi {
         .thenCompose(
             account -> {
               errand.request().requireRecent();
-              return atHand(Call.of(server, errand, account));
+              Call call = Call.of(server, errand, account);
+              errand.request().chargeBodyTo(call.address());
+              return atHand(call);
             })
         .thenCompose(call -> inTurn(call, errand.route()))
         .exceptionally(

@@ -65,7 +65,7 @@ final class ForwardedCall {
   private void take(Answering item) {
     switch (item.getKindCase()) {
       case RESPONSE -> respond(item.getResponse());
-      case WANTS_PIECE -> passPiece();
+      case WANTS_PIECE -> passPiece(item.getUploader());
       case LENGTH -> requireNonNull(out).setLength(item.getLength());
       case PIECE -> {
         ResponseStream body = requireNonNull(out);
@@ -83,9 +83,12 @@ final class ForwardedCall {
     }
   }
 
-  private void passPiece() {
+  private void passPiece(String uploader) {
     if (request == null) {
       return;
+    }
+    if (!uploader.isEmpty()) {
+      request.chargeBodyTo(uploader);
     }
     var _ =
         request

@@ -127,6 +127,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   }
 
   @Override
+  public void chargeTo(String account) {
+    memory.chargeTo(account);
+  }
+
+  @Override
   public void handlerAdded(ChannelHandlerContext context) {
     awaitRequest();
   }
@@ -295,7 +300,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     if (upgraded) {
       return; // If it still holds too much, the WebSocket is told next.
     }
-    if (meter.isMidMessage() && !answering) {
+    if (upload != null && !meter.isDiscarding()) {
+      upload.breakOff(HttpException.unavailable(reason));
+      meter.replaceDecoder(null);
+      lastRequest = true;
+    } else if (meter.isMidMessage() && !answering) {
       var unknown = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.POST, "/v1/");
       refuseInput(unknown, HttpException.unavailable(reason));
     } else {

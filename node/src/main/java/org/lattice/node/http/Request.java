@@ -72,6 +72,9 @@ public final class Request {
     }
 
     void markAsOperator();
+
+    /** What it holds of the node's memory is this account's, until the call is answered. */
+    void chargeTo(String account);
   }
 
   private final HttpRequest head;
@@ -165,6 +168,13 @@ public final class Request {
   public void markAsOperators() {
     operator = true;
     caller.markAsOperator();
+  }
+
+  /** A streamed body takes memory while it arrives, which is not its whole address's to pay for. */
+  public void chargeBodyTo(String account) {
+    if (pieces != null) {
+      caller.chargeTo(account);
+    }
   }
 
   /** Whether another node has passed it on, and has checked the admin secret. */

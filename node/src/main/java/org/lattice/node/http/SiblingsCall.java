@@ -24,6 +24,7 @@ final class SiblingsCall implements Request.Caller {
   private @Nullable TunnelStream stream;
   private volatile boolean hungUp;
   private volatile boolean turnedAway;
+  private volatile String uploader = "";
   private CompletableFuture<ByteString> piece = new CompletableFuture<>();
 
   SiblingsCall(Loop loop, Tunnel tunnel, Router router, Traffic traffic) {
@@ -50,6 +51,11 @@ final class SiblingsCall implements Request.Caller {
   @Override
   public void markAsOperator() {
     // The node that has its connection has done so.
+  }
+
+  @Override
+  public void chargeTo(String account) {
+    uploader = account;
   }
 
   private void receive(ByteString item) {
@@ -106,6 +112,11 @@ final class SiblingsCall implements Request.Caller {
         Answering.newBuilder()
             .setResponse(head.addAllHeaders(HeaderLines.of(response.headers)))
             .build());
+    if (head.hasWhole()) {
+      memory.onShed(loop, _ -> tunnel.fail());
+      memory.setOutput(head.getWhole().size());
+      tunnel.whenSent(memory::close);
+    }
   }
 
   private CompletableFuture<ByteString> nextPiece() {
@@ -116,7 +127,7 @@ final class SiblingsCall implements Request.Caller {
           if (tunnel.hasEnded()) {
             ended();
           } else {
-            tunnel.send(Answering.newBuilder().setWantsPiece(true).build());
+            tunnel.send(Answering.newBuilder().setWantsPiece(true).setUploader(uploader).build());
           }
         });
     return next;

@@ -27,7 +27,7 @@ final class SocketBody implements Pieces {
   private @Nullable CompletableFuture<ByteString> wanted;
   private boolean begun;
   private boolean whole;
-  private boolean broken;
+  private @Nullable HttpException failure;
 
   SocketBody(HttpRequest head, Channel channel) {
     this.head = head;
@@ -42,7 +42,7 @@ final class SocketBody implements Pieces {
         .eventLoop()
         .execute(
             () -> {
-              if (!begun && !broken && HttpUtil.is100ContinueExpected(head)) {
+              if (!begun && failure == null && HttpUtil.is100ContinueExpected(head)) {
                 var _ =
                     channel.writeAndFlush(
                         new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -55,7 +55,7 @@ final class SocketBody implements Pieces {
   }
 
   void add(byte[] bytes, boolean last) {
-    if (!broken) {
+    if (failure == null) {
       arrived = arrived.concat(UnsafeByteOperations.unsafeWrap(bytes));
       whole = last;
       deliver();
@@ -69,24 +69,32 @@ final class SocketBody implements Pieces {
   /** Takes no more of it. Returns whether some had yet to arrive. */
   boolean breakOff() {
     if (!whole) {
-      broken = true;
+      breakOff(HttpException.badRequest("The body ends too early."));
+    }
+    return !whole;
+  }
+
+  /** Unless all of it has arrived, its handler gets this in place of the next piece. */
+  void breakOff(HttpException why) {
+    if (!whole && failure == null) {
+      failure = why;
       arrived = ByteString.EMPTY;
       deliver();
     }
-    return broken;
   }
 
   private void deliver() {
     CompletableFuture<ByteString> next = wanted;
-    if (next != null && broken) {
+    if (next != null && failure != null) {
       wanted = null;
-      next.completeExceptionally(HttpException.badRequest("The body ends too early."));
+      next.completeExceptionally(failure);
     } else if (next != null && (whole || arrived.size() >= PIECE_BYTES)) {
       wanted = null;
       ByteString piece = arrived.substring(0, Math.min(arrived.size(), PIECE_BYTES));
       arrived = arrived.substring(piece.size());
       next.complete(piece);
     }
-    meter.setBacklogged(!whole && arrived.size() >= PIECE_BYTES);
+    // Until its handler asks for it, nobody knows whose it is.
+    meter.setBacklogged(!whole && arrived.size() >= (begun ? PIECE_BYTES : 1));
   }
 }

@@ -21,6 +21,10 @@ final class TunnelStream extends QueuedStream {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
   private long roomBytes;
+
+  /** What the tunnel has been given, and may have yet to send. */
+  private long leavingBytes;
+
   private boolean owesLength;
   private boolean measuring;
 
@@ -87,18 +91,38 @@ final class TunnelStream extends QueuedStream {
     if (owesLength && !measuring) {
       setLength(-1);
     }
-    while (!isEmpty() && roomBytes > 0) {
+    long before = leavingBytes;
+    while (!isEmpty() && hasRoom()) {
       ByteBuffer piece = takePiece();
       roomBytes -= piece.remaining();
+      leavingBytes += piece.remaining();
       cross(Answering.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)));
+    }
+    long given = leavingBytes - before;
+    if (given > 0) {
+      node.execute(() -> tunnel.whenSent(() -> loop.execute(() -> left(given))));
     }
     count();
     if (isEmpty() && ending) {
       ended = true;
       cross(Answering.newBuilder().setEnd(true));
-    } else if (roomBytes > 0) {
+    } else if (hasRoom()) {
       askForMore();
     }
+  }
+
+  @Override
+  long leavingBytes() {
+    return leavingBytes;
+  }
+
+  private boolean hasRoom() {
+    return roomBytes > 0 && leavingBytes < ConnectionMemory.PIECE_BYTES;
+  }
+
+  private void left(long bytes) {
+    leavingBytes -= bytes;
+    send();
   }
 
   private void cross(Answering.Builder item) {
