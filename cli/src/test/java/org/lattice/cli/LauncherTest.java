@@ -97,6 +97,17 @@ class LauncherTest {
         .containsPattern("lattice: .*" + cause);
   }
 
+  @Test
+  void theDirectoryCommandTakesTheNodesPropertiesButNotTheirHeap() throws Exception {
+    String script =
+        """
+        export JDK_JAVA_OPTIONS=-XshowSettings:properties
+        LATTICE_JAVA_OPTS='-Xmx1k -Djavax.net.ssl.trustStore=ours' bin/lattice directory --help
+        """;
+
+    assertThat(shell(script).succeeds()).contains("javax.net.ssl.trustStore = ours");
+  }
+
   /** The script is a file, so that this JVM's own locale cannot garble it. */
   private Run shell(String script) throws Exception {
     Files.writeString(home.resolve("script"), script + "\nstatus=$?; rm -rf donn*; exit $status");
