@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.document.Conversation;
@@ -19,6 +20,7 @@ import org.lattice.domain.Domain;
 import org.lattice.domain.Shards;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.service.Services;
 import org.lattice.node.admin.Admin.Checked;
@@ -133,17 +135,25 @@ final class ConversationCalls {
                     .thenApply(response -> response.header("Lattice-Status", state)));
   }
 
-  /** Of the copy, once it is as fresh as a participant's read would make it. */
+  /**
+   * Of the copy, once it is as fresh as a participant's read would make it. A host is asked only by
+   * a node that serves, and in the name of someone who takes part.
+   */
   private static CompletableFuture<String> state(Domain domain, String id) {
-    ConversationCopy copy = services(domain).ledger().conversation(id);
+    Ledger ledger = services(domain).ledger();
+    ConversationCopy copy = ledger.conversation(id);
+    Optional<String> reader =
+        copy.locals().stream().filter(address -> ledger.access().lists(copy, address)).findFirst();
+    boolean confirmable = domain.logStatus().serving() && (copy.hosted() || reader.isPresent());
     CompletableFuture<Void> fresh =
-        copy.hosted() || copy.locals().isEmpty() || !domain.logStatus().serving()
-            ? CompletableFuture.completedFuture(null)
-            : new Reads(domain, copy.locals().iterator().next()).prepare(id);
+        confirmable && !copy.hosted()
+            ? new Reads(domain, reader.orElseThrow()).prepare(id)
+            : CompletableFuture.completedFuture(null);
     return fresh
         .thenApply(
             _ -> services(domain).copies().status(services(domain).ledger().conversation(id)))
-        .thenApply(status -> Ascii.toLowerCase(status.getState().name()));
+        .thenApply(status -> Ascii.toLowerCase(status.getState().name()))
+        .thenApply(state -> state.equals("live") && !confirmable ? "unconfirmed" : state);
   }
 
   private static Services services(Domain domain) {
