@@ -5,6 +5,8 @@ On the third, `restore` is killed once the backup has been moved in. The domain 
 but must not give the access back. In the control, that `restore` runs to its end.
 """
 
+import fcntl
+import os
 import shutil
 import subprocess
 import time
@@ -29,7 +31,11 @@ def story(rig: Rig) -> str | None:
         shutil.rmtree(node.data)
     each(lambda node: node.cli("restore", file, "--keep-tokens"), emptied)
     words = [LATTICE, "restore", str(file), "--keep-tokens", "--config", str(last.config)]
-    with subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as child:
+    # Its closing words find the pipe full, so it cannot end before the signal comes.
+    _, output = os.pipe()
+    if not CONTROL:
+        os.write(output, bytes(fcntl.fcntl(output, fcntl.F_GETPIPE_SZ)))
+    with subprocess.Popen(words, stdout=output, stderr=subprocess.DEVNULL) as child:
         while child.poll() is None and not CONTROL:
             if list(last.data.glob("set-aside-*")) and not (last.data / "restoring").exists():
                 child.terminate()
