@@ -212,6 +212,7 @@ public final class Shards {
         .describe(NodeReport.newBuilder())
         .setSelf(machine.self())
         .setStopping(stopping)
+        .setKeysDigest(keyring.digest())
         .setBusy((float) processorLoad.share())
         .setFreeBytes(machine.freeBytes())
         .setHeapBytes(settings.budget().heapBytes())

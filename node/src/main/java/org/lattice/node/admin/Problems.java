@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.domain.placing.Obstacles;
+import org.lattice.domain.proto.ShardProto.NodeReport;
+import org.lattice.domain.shard.Roll;
 import org.lattice.network.monitor.Problem;
 import org.lattice.network.monitor.ProblemLog;
 import org.lattice.protocol.Protocols;
@@ -25,16 +27,22 @@ final class Problems {
   /** Longer than an election, or than repairing a burst of loss. */
   private static final double SLOW_SAVE_SECONDS = 5;
 
+  /** Nodes load changed files at different moments. */
+  private static final long UNLIKE_KEYS_NANOS = SECONDS.toNanos(10);
+
   static final int MOST_NAMED = 10;
 
   private final Machinery node;
   private final ShardReports reports;
   private final ProblemLog log = new ProblemLog();
   private final PlacementLog placementLog = new PlacementLog();
+  private final SecretWatch secrets;
+  private long unlikeKeysNanos;
 
   Problems(Machinery node) {
     this.node = node;
     this.reports = new ShardReports(node.shards());
+    this.secrets = new SecretWatch(node.config(), node.loop());
   }
 
   /** Keeps looking, on the loop, so that the log has a problem even if nobody asks. */
@@ -44,6 +52,8 @@ final class Problems {
         .schedule(
             LOOK_NANOS,
             () -> {
+              secrets.look();
+              unlikeKeysNanos = hasOtherKeysThanRoot() ? unlikeKeysNanos + LOOK_NANOS : 0;
               var _ = reports.look(dueNanos).thenAccept(all -> log.update(in(all)));
               placementLog.update(node.placement());
               watch();
@@ -78,10 +88,12 @@ final class Problems {
               "this node serves nobody, as it holds other histories than the leader's",
               some(diverged)));
     }
-    if (shards.stream().anyMatch(ShardReport::hasOtherKeysThanLeader)) {
+    if (unlikeKeysNanos > UNLIKE_KEYS_NANOS
+        || shards.stream().anyMatch(ShardReport::hasOtherKeysThanLeader)) {
       problems.add(new Problem("this node and the leader hold different keys or trust files", ""));
     }
     problems.addAll(node.keys().problems(Instant.now()));
+    problems.addAll(secrets.problems());
     saveWaitSeconds(shards)
         .forEach(
             (host, seconds) -> {
@@ -94,6 +106,16 @@ final class Problems {
             });
     addDomain(problems, shards.stream().filter(shard -> shard.status().log().leading()).toList());
     return problems;
+  }
+
+  /** A copy hears only its own shard's leader, and a node may have no copy. */
+  private boolean hasOtherKeysThanRoot() {
+    Roll roll = node.shards().roll();
+    int leader = roll.leader(node.shards().map().holding(0));
+    NodeReport its = leader < 0 ? null : roll.report(leader);
+    return its != null
+        && !its.getKeysDigest().isEmpty()
+        && !its.getKeysDigest().equals(node.keys().sharedDigest());
   }
 
   private void addConnections(List<Problem> problems) {

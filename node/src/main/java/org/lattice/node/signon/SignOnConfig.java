@@ -30,7 +30,7 @@ public record SignOnConfig(
    */
   public record Registration(String issuer, String clientId, Path secret, List<String> otherUrls) {
     /** Read at each use, so that it can be replaced without a restart. */
-    String readSecret() throws IOException {
+    public String readSecret() throws IOException {
       String text = ConfigFile.readText(secret).strip();
       if (text.isEmpty()) {
         throw new IOException(secret + " must hold the client secret that the provider gave you");
