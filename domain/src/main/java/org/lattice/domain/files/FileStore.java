@@ -12,12 +12,14 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -25,6 +27,8 @@ import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.FileQuotas;
+import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Store;
 import org.lattice.platform.StoreFiles;
 import org.lattice.platform.Worker;
@@ -40,6 +44,8 @@ final class FileStore implements Leadership.Listener {
   /** What the smallest file counts for. */
   private static final int LEAST_COUNTED_BYTES = 4 << 10;
 
+  private final Ledger ledger;
+  private final Neighbours neighbours;
   private final Store store;
   private final StoreFiles disk;
   private final Worker aside;
@@ -51,7 +57,9 @@ final class FileStore implements Leadership.Listener {
   private record Write(Command command, CompletableFuture<Boolean> result) {}
 
   FileStore(FileParts parts, Environment environment, FileQuotas quotas) {
-    this.store = parts.ledger().store();
+    this.ledger = parts.ledger();
+    this.neighbours = environment.neighbours();
+    this.store = ledger.store();
     this.disk = environment.store().files();
     this.aside = parts.loop().guard(environment.aside());
     this.quotas = quotas;
@@ -79,11 +87,24 @@ final class FileStore implements Leadership.Listener {
         .thenAccept(
             spareBytes -> {
               var _ = charge(payer, sizes);
-              // The log holds them too, for a while.
-              if (spareBytes < 2 * LongStream.of(sizes).sum()) {
-                throw new NoRoomException("This server's disk is too full to take files.");
-              }
+              checkDisk(spareBytes, LongStream.of(sizes).sum());
+              checkDisks(LongStream.of(sizes).sum());
             });
+  }
+
+  /** Every copy of the shard stores each file, and one that is away does when it returns. */
+  void checkDisks(long bytes) {
+    ShardMap.Shard shard = neighbours.map().holding(ledger.keys().from());
+    Stream.concat(shard.nodes().stream(), Stream.ofNullable(shard.move()).map(move -> move.getTo()))
+        .flatMap(node -> neighbours.roll().spareBytes(node).stream())
+        .forEach(spareBytes -> checkDisk(spareBytes, bytes));
+  }
+
+  /** The log holds the bytes too, for a while. */
+  private static void checkDisk(long spareBytes, long bytes) {
+    if (spareBytes < 2 * bytes) {
+      throw new NoRoomException("This server's disk is too full to take files.");
+    }
   }
 
   /** What the payer's row becomes with these files too. */

@@ -117,6 +117,7 @@ public final class Upload {
   private void write() {
     Row after = progress(written + WRITE_BYTES);
     var _ = files.charge(terms.payer(), written + WRITE_BYTES);
+    files.checkDisks(WRITE_BYTES);
     List<Row> rows = chunks(WRITE_BYTES);
     rows.add(after);
     then(

@@ -27,7 +27,7 @@ public interface Neighbours {
   /** This shard's, as this copy has them. */
   Seats seats();
 
-  /** For the root only. */
+  /** For the root only, but for {@link Roll#spareBytes}. */
   Roll roll();
 
   SplitLimits splitLimits();

@@ -4,10 +4,13 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.platform.Loop;
+import org.lattice.platform.StoreFiles;
 
 /** What one node has lately heard from each node, itself included. Used on the root's loop. */
 public final class Roll {
@@ -17,6 +20,7 @@ public final class Roll {
   private final Map<Integer, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Long> heardNanos = new HashMap<>();
   private final Map<Integer, Long> heapBytes = new HashMap<>();
+  private final Map<Integer, Long> spareBytes = new ConcurrentHashMap<>();
   private Runnable listener = () -> {};
 
   public Roll(Loop loop) {
@@ -30,6 +34,11 @@ public final class Roll {
 
   public void heard(int node, NodeReport report) {
     reports.put(node, report);
+    if (report.hasFreeBytes()) {
+      long largest =
+          report.getCopiesList().stream().mapToLong(CopyReport::getBytes).max().orElse(0);
+      spareBytes.put(node, report.getFreeBytes() - StoreFiles.reserveBytes(largest));
+    }
     heapBytes.put(node, report.getHeapBytes());
     heardNanos.put(node, loop.nanos());
     listener.run();
@@ -47,6 +56,11 @@ public final class Roll {
   /** As the node last said, even if it is absent now. 0 if it never did. */
   public long heapBytes(int node) {
     return heapBytes.getOrDefault(node, 0L);
+  }
+
+  /** For any thread: what its disk had beyond its reserve, when it last said. */
+  public Optional<Long> spareBytes(int node) {
+    return Optional.ofNullable(spareBytes.get(node));
   }
 
   /** Whether it should be spared leaderships and clients. */
