@@ -86,6 +86,36 @@ class FileLimitsTest {
   }
 
   @Test
+  void aSiblingsFullDiskStopsFilesFromUsersAndPeersUntilItHasRoom() {
+    SimulatedDomain domain = federation.domain("a.test");
+    List<SimulatedNode> takers = List.of(domain.leader(), pad.nodeOf(ALICE));
+    SimulatedNode full = Iterables.find(domain.nodes(), node -> !takers.contains(node));
+    full.claimFreeBytes(300 << 20);
+    federation.runFor(ofSeconds(2));
+
+    assertThatThrownBy(() -> pad.upload(ALICE, noise(10))).hasMessageContaining("too full");
+    String digest = pad.share(BOB, noise(10));
+    assertThatThrownBy(() -> pad.download(ALICE, digest)).hasMessageContaining("too full");
+
+    full.claimFreeBytes(1L << 40);
+    federation.await("it has come", ofMinutes(2), () -> pad.rows(ALICE, Keys.FILE) == 1);
+  }
+
+  @Test
+  void filesThatComeBackAfterARestoreCountAgainstTheirAuthor() {
+    SimulatedDomain host = federation.domain("a.test");
+    var backup = host.call(_ -> host.backUp(host.leader()));
+    String own = pad.share(ALICE, noise(900_000));
+    assertThat(pad.download(BOB, own)).isEqualTo(own);
+    host.restore(backup, SimulatedDomain.NODES);
+    federation.await("it is back", () -> pad.rows(ALICE, Keys.FILE) == 1);
+
+    String peers = pad.share(BOB, noise(500_000));
+
+    assertThat(pad.download(ALICE, peers)).isEqualTo(peers);
+  }
+
+  @Test
   void aPeersQuotaStopsItsBytesButNotItsText() {
     String digest = pad.share(BOB, noise(1_500_000));
 

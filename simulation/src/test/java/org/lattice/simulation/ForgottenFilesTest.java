@@ -75,6 +75,19 @@ class ForgottenFilesTest {
   }
 
   @Test
+  void whoeverAsksNeedNotWaitForThat() {
+    Sharing next = pad.succeed(BOB, "next");
+    alice.edit(editor -> editor.delete(User.FIRST_MESSAGE, 0, 1));
+    forget("b.test", pad);
+    assertThatThrownBy(() -> pad.download(BOB, DIGEST)).hasMessageContaining("No server");
+
+    var _ = pad.upload(ALICE, noise(100));
+    federation.runFor(ofSeconds(10));
+
+    assertThat(next.download(BOB, DIGEST)).isEqualTo(DIGEST);
+  }
+
+  @Test
   void thisReleaseForgetsNoneOfASuccessors() {
     Sharing next = pad.succeed(ALICE, "next");
     assertThatThrownBy(() -> next.download(ALICE, DIGEST)).hasMessageContaining("No server");

@@ -362,7 +362,13 @@ final class Fetches implements Search.Owner, Ledger.Listener {
             ? heirlooms.read(search)
             : transfers.computeIfAbsent(
                 search, _ -> new Transfer(loop, peers.to(domain), search.id, size));
-    String payer = inherited ? search.due.getAuthor() : domain;
+    String author = search.due.getAuthor();
+    // A member only gives back what a restore has taken.
+    boolean own =
+        Names.isHostedBy(search.id.conversation(), ledger.domain())
+            && Names.isAddress(author)
+            && Names.isAt(author, ledger.domain());
+    String payer = inherited || own ? author : domain;
     var terms =
         new Upload.Terms(
             search.id.conversation(), payer, search.due.getName(), size, search.id.digest());

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import org.lattice.document.Attachment;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
-import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.FilesProto.Fetching;
@@ -65,6 +64,7 @@ final class Heirlooms {
         FileQuestion.newBuilder()
             .setConversation(id.conversation())
             .setDigest(id.digest())
+            .setName(search.due.getName())
             .setOffset(offset)
             .setUnhurried(!search.isUrgent())
             .setReader(search.due.getOriginIsClaimed() ? search.due.getAuthor() : "")
@@ -85,7 +85,7 @@ final class Heirlooms {
                     ? completedFuture(FileChunk.getDefaultInstance())
                     : found
                         .map(file -> present(id, file, question.getOffset()))
-                        .orElseGet(() -> lacking(id, question)));
+                        .orElseGet(() -> lacking(question)));
   }
 
   private boolean mayRead(FileQuestion question) {
@@ -102,15 +102,13 @@ final class Heirlooms {
         .thenApply(bytes -> FileChunk.newBuilder().setSize(file.getSize()).setBytes(bytes).build());
   }
 
-  private CompletableFuture<FileChunk> lacking(FileId id, FileQuestion question) {
-    return FileRows.due(parts.ledger().store(), id.conversation(), id.digest()) == null
-        ? completedFuture(FileChunk.getDefaultInstance())
-        : leader
-            .apply(question)
-            .thenCompose(
-                state ->
-                    state.getLost()
-                        ? completedFuture(FileChunk.getDefaultInstance())
-                        : failedFuture(new UnavailableException("the file has yet to come")));
+  private CompletableFuture<FileChunk> lacking(FileQuestion question) {
+    return leader
+        .apply(question)
+        .thenCompose(
+            state ->
+                state.getLost()
+                    ? completedFuture(FileChunk.getDefaultInstance())
+                    : failedFuture(new UnavailableException("the file has yet to come")));
   }
 }

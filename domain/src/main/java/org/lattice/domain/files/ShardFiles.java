@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -36,6 +38,7 @@ import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.FileQuotas;
 import org.lattice.platform.LruMap;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /** The files of one shard, at any of its copies. Its callers check who may do what. */
@@ -104,6 +107,34 @@ public final class ShardFiles {
   public boolean knows(FileId id) {
     return files.find(id) != null
         || FileRows.due(ledger.store(), id.conversation(), id.digest()) != null;
+  }
+
+  /**
+   * A file that only the history knows, for someone who cannot wait for the {@link Stocktaking}.
+   */
+  public CompletableFuture<Optional<String>> nameInHistory(FileId id) {
+    if (!Stocktaking.isAhead(ledger, id.conversation())) {
+      return completedFuture(Optional.empty());
+    }
+    AtomicLong version = new AtomicLong();
+    return parts
+        .calls()
+        .inSteps(
+            _ -> true,
+            result -> {
+              ConversationCopy copy = ledger.conversation(id.conversation());
+              if (version.get() >= copy.version()) {
+                result.complete(Optional.empty());
+                return;
+              }
+              Segment segment = ledger.histories().after(copy, version.get());
+              version.set(segment.end());
+              segment.versions().stream()
+                  .flatMap(one -> Attachment.namedBy(one.entry().delta().ops()))
+                  .filter(file -> file.digest().equals(id.digest()))
+                  .findFirst()
+                  .ifPresent(file -> result.complete(Optional.of(file.name())));
+            });
   }
 
   /**

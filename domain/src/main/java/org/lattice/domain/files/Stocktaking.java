@@ -24,7 +24,7 @@ import org.lattice.protocol.Segment;
  * 0.4.0 forgot those that nobody offered when it asked, and earlier ones noted none.
  */
 final class Stocktaking {
-  private static final int FIRST_FORMAT = 5;
+  static final int FIRST_FORMAT = 5;
   private static final double SHARE = 0.05;
 
   /** Between looks at the format, and between notes of how far it has come. */
@@ -52,6 +52,12 @@ final class Stocktaking {
     this.files = files;
     this.found = found;
     this.background = new BackgroundWork(loop, SHARE);
+  }
+
+  /** Whether the conversation's history may name files that are neither stored nor due. */
+  static boolean isAhead(Ledger ledger, String conversation) {
+    byte[] row = ledger.store().get(Keys.FILE_STOCKTAKING.of());
+    return row == null || (row.length > 0 && new String(row, UTF_8).compareTo(conversation) < 0);
   }
 
   void start() {

@@ -96,7 +96,8 @@ final class Supply {
       }
       Attachment named = Attachment.find(ledger.documents().of(copy), id.digest());
       if (named == null) {
-        return false;
+        return ledger.format() >= Stocktaking.FIRST_FORMAT
+            && Stocktaking.isAhead(ledger, id.conversation());
       }
       name = named.name();
     }

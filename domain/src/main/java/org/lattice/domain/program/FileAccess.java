@@ -78,9 +78,7 @@ public final class FileAccess {
     checkArgument(Attachment.isDigest(digest), "A digest is a SHA-256 in lower-case hex.");
     FileId id = new FileId(conversation, digest);
     return reads
-        .start(
-            conversation,
-            document -> call(services -> completedFuture(name(services, document, id))))
+        .start(conversation, document -> call(services -> name(services, document, id)))
         .thenCompose(name -> call(services -> services.files().await(id, name, patienceNanos)))
         .thenApply(file -> file.orElseThrow(() -> notFound(LOST)));
   }
@@ -107,16 +105,19 @@ public final class FileAccess {
         });
   }
 
-  /** What was named before an upgrade, or before it was uploaded, is only in the document. */
-  private static String name(Services services, Conversation document, FileId id) {
+  /** What was named before an upgrade may be only in the document or its history. */
+  private static CompletableFuture<String> name(
+      Services services, Conversation document, FileId id) {
     if (services.files().knows(id)) {
-      return "";
+      return completedFuture("");
     }
     Attachment named = Attachment.find(document, id.digest());
-    if (named == null) {
-      throw notFound(UNNAMED);
-    }
-    return named.name();
+    return named != null
+        ? completedFuture(named.name())
+        : services
+            .files()
+            .nameInHistory(id)
+            .thenApply(name -> name.orElseThrow(() -> notFound(UNNAMED)));
   }
 
   /** A file takes so long that its conversation may move meanwhile. */
