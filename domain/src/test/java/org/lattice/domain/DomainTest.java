@@ -59,7 +59,7 @@ class DomainTest {
             new Alone(siblings, siblings, siblings),
             List.of(new NoRelay()),
             keyring,
-            _ -> new CompletableFuture<>(),
+            (_, _) -> new CompletableFuture<>(),
             List.of(),
             new IndexMeans(ByteBuffersDirectory::new, idle, idle, idle, 0));
     new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts, List.of()).start();

@@ -45,7 +45,7 @@ public final class SimulatedNode {
   private static final long MOST_INDEXED_WEIGHT = 32 << 10;
 
   private final Federation federation;
-  private Pushes pushes = CompletableFuture::completedFuture;
+  private Pushes pushes = (push, _) -> CompletableFuture.completedFuture(push);
   private final SimulatedDomain owner;
   private final Settings settings;
   private final Map<Integer, Directory> indexes = new HashMap<>();
@@ -271,7 +271,7 @@ public final class SimulatedNode {
 
     @Override
     public Pushes pushes() {
-      return push -> pushes.send(push);
+      return (push, check) -> pushes.send(push, check);
     }
 
     @Override

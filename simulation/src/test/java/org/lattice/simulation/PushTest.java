@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.MentionsTest.mention;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +29,7 @@ import org.lattice.domain.proto.AttentionProto.Push;
 import org.lattice.domain.proto.AttentionProto.PushKey;
 import org.lattice.domain.proto.AttentionProto.Subscription;
 import org.lattice.domain.push.Subscriptions;
+import org.lattice.domain.setup.Pushes;
 
 /** Ann's pushes come from a shard that is not the root. Bob's domain follows. */
 class PushTest extends ShardStory {
@@ -32,6 +37,7 @@ class PushTest extends ShardStory {
 
   private final List<Push> pushes = new ArrayList<>();
   private CompletableFuture<Boolean> delivery = CompletableFuture.completedFuture(true);
+  private final Map<String, Pushes.Check> checks = new TreeMap<>();
   private String id;
   private OpenConversation alice;
 
@@ -45,8 +51,9 @@ class PushTest extends ShardStory {
           .forEach(
               node ->
                   node.pushThrough(
-                      push -> {
+                      (push, check) -> {
                         pushes.add(push);
+                        checks.put(push.getAddress(), check);
                         return delivery;
                       }));
       ByteString token = tokenOf(address);
@@ -117,6 +124,20 @@ class PushTest extends ShardStory {
   }
 
   @Test
+  void aRestoreUnderAFastClockStopsNoLaterPush() {
+    ByteString backup = home(BOB).call(_ -> home(BOB).backUp(home(BOB).leader()));
+    long hour = Duration.ofHours(1).toMillis();
+    home(BOB).restore(backup, 3);
+    home(BOB).nodes().forEach(node -> node.moveClock(hour));
+    converge();
+    home(BOB).nodes().forEach(node -> node.moveClock(-hour));
+
+    mention(alice, BOB);
+
+    assertThat(pushed()).containsExactly(BOB);
+  }
+
+  @Test
   void everyoneLeavesOutTheTypistTheMutedTheRemovedAndTheSignedOut() {
     mention(alice, Mentions.EVERYONE);
     assertThat(pushed()).containsExactlyInAnyOrder(ANN, BOB, CAROL);
@@ -129,6 +150,43 @@ class PushTest extends ShardStory {
     alice.edit(edit -> edit.removeParticipant(CAROL));
     mention(alice, Mentions.EVERYONE);
     assertThat(pushed()).isEmpty();
+  }
+
+  @Test
+  void aPushThatWaitsIsDueOnlyWhileItsReaderHasAccess() {
+    delivery = new CompletableFuture<>();
+    mention(alice, Mentions.EVERYONE);
+    assertThat(pushed()).containsExactlyInAnyOrder(ANN, BOB, CAROL);
+
+    change(ANN, change -> Subscriptions.set(change, tokenOf(ANN), null));
+    alice.edit(edit -> edit.removeParticipant(CAROL));
+    awaitSaved(alice);
+    federation.runFor(ofSeconds(5)); // Her domain hears of it with the next batch.
+
+    checks.forEach(
+        (address, check) -> {
+          Future<Boolean> due = check.isStillDue();
+          federation.await("it is checked", due::isDone);
+          assertThat(due.resultNow()).as(address).isEqualTo(address.equals(BOB));
+        });
+  }
+
+  @Test
+  void onesOwnLaterMentionOfEveryoneCancelsNoPush() {
+    OpenConversation bob = federation.user(BOB).open(id);
+    federation.linkDown(B);
+    mention(alice, Mentions.EVERYONE);
+    mention(bob, Mentions.EVERYONE);
+    federation.runFor(ofSeconds(1));
+    // Its first push dies with its leader, and the next finds both mentions.
+    delivery = new CompletableFuture<>();
+    federation.heal(B);
+    converge();
+    delivery = CompletableFuture.completedFuture(true);
+    pushes.clear();
+    powerCycle(B, ofSeconds(1));
+
+    assertThat(pushed()).contains(BOB);
   }
 
   private List<String> pushed() {

@@ -2,9 +2,11 @@ package org.lattice.domain.push;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
@@ -18,7 +20,6 @@ import org.lattice.domain.proto.AttentionProto.Push;
 import org.lattice.domain.proto.AttentionProto.PushDue;
 import org.lattice.domain.proto.AttentionProto.PushKey;
 import org.lattice.domain.proto.AttentionProto.Subscription;
-import org.lattice.domain.setup.Pushes;
 
 /** One mention's way to the devices of those whose inboxes show it, an account at a time. */
 final class Fanout {
@@ -26,16 +27,16 @@ final class Fanout {
   private static final Duration NEWS = Duration.ofDays(1);
 
   private final Ledger ledger;
-  private final Pushes pushes;
+  private final Function<Push, Future<?>> sender;
   private final PushDue due;
   private final long nowMillis;
   private final ArrayDeque<Future<?>> underWay = new ArrayDeque<>();
   private @Nullable Iterator<String> addresses;
   private boolean checking = true;
 
-  Fanout(Ledger ledger, Pushes pushes, PushDue due, long nowMillis) {
+  Fanout(Ledger ledger, Function<Push, Future<?>> sender, PushDue due, long nowMillis) {
     this.ledger = ledger;
-    this.pushes = pushes;
+    this.sender = sender;
     this.due = due;
     this.nowMillis = nowMillis;
   }
@@ -52,9 +53,10 @@ final class Fanout {
     }
     Conversation document = ledger.documents().of(copy);
     if (addresses == null) {
-      addresses = (isOfEveryone() ? copy.locals() : List.of(due.getWhom())).iterator();
-      // A later one has a row of its own.
-      return isThis(Mention.last(ledger, document, due.getWhom(), "", due.getVersion() - 1));
+      addresses =
+          audience(copy, Mention.last(ledger, document, due.getWhom(), "", due.getVersion() - 1))
+              .iterator();
+      return addresses.hasNext();
     }
     if (addresses.hasNext()) {
       tell(addresses.next(), copy, document, key);
@@ -74,11 +76,24 @@ final class Fanout {
     return underWay.isEmpty();
   }
 
+  /** A later mention has a row of its own, but is not told to its author. */
+  private Collection<String> audience(ConversationCopy copy, @Nullable Mention last) {
+    if (isThis(last)) {
+      return isOfEveryone() ? copy.locals() : List.of(due.getWhom());
+    }
+    return last != null
+            && copy.locals().contains(last.by())
+            && (isOfEveryone() || last.by().equals(due.getWhom()))
+        ? List.of(last.by())
+        : List.of();
+  }
+
   /** History that comes back after a restore has been told of before. */
   private boolean isWanted() {
+    // A beginning that is yet to come was dated by a wrong clock.
+    long began = ledger.invitations().beganMillis();
     return due.getTimeMs() > nowMillis - NEWS.toMillis()
-        && !(ledger.cache().restores().any()
-            && due.getTimeMs() < ledger.invitations().beganMillis())
+        && !(ledger.cache().restores().any() && due.getTimeMs() < began && began <= nowMillis)
         && (isOfEveryone() || !devicesOf(due.getWhom()).isEmpty());
   }
 
@@ -102,7 +117,7 @@ final class Fanout {
             .setBy(mention.by())
             .setMessage(mention.message())
             .setSnippet(mention.snippet());
-    devices.forEach(device -> underWay.add(pushes.send(push.setTo(device).build())));
+    devices.forEach(device -> underWay.add(sender.apply(push.setTo(device).build())));
   }
 
   private List<Subscription> devicesOf(String address) {

@@ -10,12 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.AttentionProto.Push;
 import org.lattice.domain.proto.AttentionProto.PushDue;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -37,6 +41,7 @@ public final class Pusher implements Ledger.Listener {
 
   private final Loop loop;
   private final Ledger ledger;
+  private final PendingCalls calls;
   private final Consumer<Command> leader;
   private final Pushes pushes;
   private final BackgroundWork background;
@@ -52,9 +57,11 @@ public final class Pusher implements Ledger.Listener {
   private boolean leading;
 
   /** {@code leader} takes a command for the log, and may lose it. */
-  public Pusher(Loop loop, Ledger ledger, Consumer<Command> leader, Pushes pushes) {
+  public Pusher(
+      Loop loop, Ledger ledger, PendingCalls calls, Consumer<Command> leader, Pushes pushes) {
     this.loop = loop;
     this.ledger = ledger;
+    this.calls = calls;
     this.leader = leader;
     this.pushes = pushes;
     this.background = new BackgroundWork(loop, SHARE);
@@ -63,6 +70,9 @@ public final class Pusher implements Ledger.Listener {
 
   public void setLeading(boolean now) {
     leading = now;
+    if (!leading) {
+      sent.clear(); // Their pushes are dropped, so their rows must stay.
+    }
     wake();
   }
 
@@ -128,10 +138,26 @@ public final class Pusher implements Ledger.Listener {
     if (!stepping.add(subject)) {
       return;
     }
-    Fanout fanout = new Fanout(ledger, pushes, due, loop.wallMillis());
+    Fanout fanout =
+        new Fanout(
+            ledger, push -> pushes.send(push, () -> isStillDue(push)), due, loop.wallMillis());
     background.add(
         () -> (leading && step(fanout)) || end(subject, key, fanout),
         () -> end(subject, key, fanout));
+  }
+
+  /** From any thread. It reads the latest commit, since this node may have been paused. */
+  private Future<Boolean> isStillDue(Push push) {
+    return CompletableFuture.completedFuture(push)
+        .thenComposeAsync(_ -> calls.read(() -> leading && mayRead(push)), loop::execute);
+  }
+
+  private boolean mayRead(Push push) {
+    String id = push.getDue().getConversation();
+    return ledger.holds(id)
+        && ledger.access().lists(ledger.conversation(id), push.getAddress())
+        && Subscriptions.of(ledger.store(), push.getAddress(), loop.wallMillis())
+            .contains(push.getTo());
   }
 
   /** After a failed check it goes on, with the history that is good. */

@@ -145,7 +145,7 @@ public final class Services {
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
     standings = new Standings(scope, ledger, leadership::send, copies::isCurrent);
-    pusher = new Pusher(scope, ledger, leadership::send, environment.pushes());
+    pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());
     ReplicatedLog log = environment.log();
     agreement = new Agreement(settings, scope, log, ledger, leadership, statusChanged);
     leadership.listen(copies);

@@ -6,5 +6,10 @@ import org.lattice.domain.proto.AttentionProto.Push;
 /** The way to browsers' push services. */
 public interface Pushes {
   /** From any shard's loop. The result is done once the push is delivered, or given up. */
-  Future<?> send(Push push);
+  Future<?> send(Push push, Check check);
+
+  /** Asked before each try, from any thread. It may never answer. */
+  interface Check {
+    Future<Boolean> isStillDue();
+  }
 }

@@ -37,8 +37,8 @@ public final class PushClient implements Pushes {
   private static final long ANSWER_SECONDS = 15;
   private static final long IDLE_SECONDS = 5;
 
-  /** Pauses double from a second up to this, which makes about eight minutes in all. */
-  private static final long LONGEST_PAUSE_SECONDS = 256;
+  /** In all. They double from a second, unless the service asks for longer. */
+  private static final long MOST_PAUSED_SECONDS = 511;
 
   private final PushServices services;
   private final PushRequests requests;
@@ -61,14 +61,14 @@ public final class PushClient implements Pushes {
 
   /** The list is checked again, since it may have changed after the browser subscribed. */
   @Override
-  public Future<?> send(Push push) {
+  public Future<?> send(Push push, Check check) {
     String endpoint = push.getTo().getEndpoint();
     boolean everyone = push.getDue().getWhom().equals(Mentions.EVERYONE);
     return services
         .allowing(URI.create(endpoint))
         .filter(_ -> gone.getIfPresent(endpoint) == null)
         .map(service -> lanes.computeIfAbsent(new Way(service, everyone), _ -> new Lane(service)))
-        .map(lane -> lane.add(push))
+        .map(lane -> lane.add(push, check))
         .orElse(CompletableFuture.completedFuture(null));
   }
 
@@ -91,13 +91,13 @@ public final class PushClient implements Pushes {
       threads.allowCoreThreadTimeOut(true);
     }
 
-    CompletableFuture<Void> add(Push push) {
+    CompletableFuture<Void> add(Push push, Check check) {
       int bytes = WAITING_BYTES + push.getSerializedSize();
       if (!room.tryAcquire(bytes)) {
         warn("too many are waiting");
         return CompletableFuture.completedFuture(null);
       }
-      return deliver(push, threads, 1)
+      return deliver(push, check, threads, 0)
           .whenComplete(
               (_, failure) -> {
                 room.release(bytes);
@@ -107,27 +107,37 @@ public final class PushClient implements Pushes {
               });
     }
 
-    private CompletableFuture<Void> deliver(Push push, Executor when, long pauseSeconds) {
-      return CompletableFuture.supplyAsync(() -> attempt(push, pauseSeconds), when)
+    private CompletableFuture<Void> deliver(
+        Push push, Check check, Executor when, long pausedSeconds) {
+      return CompletableFuture.supplyAsync(() -> attemptIfDue(push, check, pausedSeconds), when)
           .thenCompose(
               pause ->
                   pause == 0
                       ? CompletableFuture.completedFuture(null)
                       : deliver(
                           push,
+                          check,
                           CompletableFuture.delayedExecutor(pause, SECONDS, threads),
-                          2 * pause));
+                          pausedSeconds + pause));
+    }
+
+    private long attemptIfDue(Push push, Check check, long pausedSeconds) {
+      try {
+        return check.isStillDue().get(ANSWER_SECONDS, SECONDS) ? attempt(push, pausedSeconds) : 0;
+      } catch (ExecutionException | TimeoutException | InterruptedException e) {
+        return again(pausedSeconds, 0, e.toString());
+      }
     }
 
     /** Returns after how many seconds to try again, or 0 for never. */
-    private long attempt(Push push, long pauseSeconds) {
+    private long attempt(Push push, long pausedSeconds) {
       var answer = http.get().sendAsync(requests.of(push), HttpResponse.BodyHandlers.discarding());
       try {
         HttpResponse<Void> response = answer.get(ANSWER_SECONDS, SECONDS);
         int status = response.statusCode();
         if (status == 429 || status >= 500) {
           long asked = response.headers().firstValue("Retry-After").map(Longs::tryParse).orElse(0L);
-          return again(Math.max(asked, pauseSeconds), "status " + status);
+          return again(pausedSeconds, asked, "status " + status);
         } else if (status == 404 || status == 410) {
           gone.put(push.getTo().getEndpoint(), true);
         } else if (status >= 300) {
@@ -136,12 +146,13 @@ public final class PushClient implements Pushes {
         return 0;
       } catch (ExecutionException | TimeoutException | InterruptedException e) {
         answer.cancel(true);
-        return again(pauseSeconds, e.toString());
+        return again(pausedSeconds, 0, e.toString());
       }
     }
 
-    private long again(long pauseSeconds, String cause) {
-      if (pauseSeconds <= LONGEST_PAUSE_SECONDS) {
+    private long again(long pausedSeconds, long askedSeconds, String cause) {
+      long pauseSeconds = Math.max(askedSeconds, pausedSeconds + 1);
+      if (pauseSeconds <= MOST_PAUSED_SECONDS - pausedSeconds) {
         return pauseSeconds;
       }
       warn(cause);

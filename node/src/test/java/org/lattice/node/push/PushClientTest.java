@@ -1,6 +1,8 @@
 package org.lattice.node.push;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.interaso.webpush.VapidKeys;
@@ -16,15 +18,20 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.lattice.document.Mentions;
 import org.lattice.domain.proto.AttentionProto.Push;
+import org.lattice.domain.setup.Pushes;
 
 /** The browser tests decrypt what is sent. */
 @Timeout(120)
 class PushClientTest {
+  private static final Pushes.Check DUE = () -> completedFuture(true);
+
   private final HttpServer service =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final String origin = "http://127.0.0.1:" + service.getAddress().getPort();
@@ -32,12 +39,15 @@ class PushClientTest {
   private final Queue<Integer> statuses = new ConcurrentLinkedQueue<>();
   private final List<Integer> bodyBytes = new CopyOnWriteArrayList<>();
 
+  private volatile String retryAfter = "0";
+
   PushClientTest() throws IOException {
     service.createContext(
         "/",
         exchange -> {
           bodyBytes.add(exchange.getRequestBody().readAllBytes().length);
           exchange.getResponseHeaders().add("Location", origin + "/elsewhere");
+          exchange.getResponseHeaders().add("Retry-After", retryAfter);
           exchange.sendResponseHeaders(statuses.isEmpty() ? 201 : statuses.remove(), -1);
           exchange.close();
         });
@@ -52,15 +62,30 @@ class PushClientTest {
   @Test
   void theLargestPushFitsAndIsRepeatedUntilItIsTaken() throws Exception {
     statuses.addAll(List.of(503, 429));
-    client.send(largest()).get();
+    client.send(largest(), DUE).get();
     assertThat(bodyBytes).hasSize(3).allMatch(bytes -> bytes <= 4096);
+  }
+
+  @Test
+  void aPushIsNotRepeatedOnceItIsNoLongerDue() throws Exception {
+    statuses.add(503);
+    client.send(largest(), () -> completedFuture(bodyBytes.isEmpty())).get();
+    assertThat(bodyBytes).hasSize(1);
+  }
+
+  @Test
+  void aServiceMayAskForFiveMinutes() {
+    statuses.add(429);
+    retryAfter = "300";
+    Future<?> sent = client.send(largest(), DUE);
+    assertThatThrownBy(() -> sent.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
   }
 
   @Test
   void anEndpointThatIsGoneIsLeftAlone() throws Exception {
     statuses.add(410);
-    client.send(largest()).get();
-    client.send(largest()).get();
+    client.send(largest(), DUE).get();
+    client.send(largest(), DUE).get();
     assertThat(bodyBytes).hasSize(1);
   }
 
@@ -72,11 +97,11 @@ class PushClientTest {
     Push crowded = toAll.setTitle("").build();
     List<Future<?>> sent = new ArrayList<>();
     for (int i = 0; i < 1000; i++) {
-      sent.add(client.send(crowded));
+      sent.add(client.send(crowded, DUE));
     }
     sent.get(100).get();
     int before = bodyBytes.size();
-    sent.add(client.send(named));
+    sent.add(client.send(named, DUE));
     for (Future<?> one : sent) {
       one.get();
     }
@@ -86,13 +111,13 @@ class PushClientTest {
   @Test
   void aRedirectIsNotFollowed() throws Exception {
     statuses.add(307);
-    client.send(largest()).get();
+    client.send(largest(), DUE).get();
     assertThat(bodyBytes).hasSize(1);
   }
 
   @Test
   void aServiceThatWasTakenOffTheListGetsNothing() throws Exception {
-    new PushClient("a.test", new PushServices(List.of())).send(largest()).get();
+    new PushClient("a.test", new PushServices(List.of())).send(largest(), DUE).get();
     assertThat(bodyBytes).isEmpty();
   }
 
