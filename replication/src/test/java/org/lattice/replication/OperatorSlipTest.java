@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,6 +263,67 @@ class OperatorSlipTest {
 
     domain.await("a rebuild", () -> domain.state(2).startsWith("rebuilding from"));
     assertThat(domain.node(0).log().status().era()).isEqualTo(2);
+  }
+
+  @Test
+  void aForgottenHistoryThatSkippedTheNewOverridesEraDoesNotWin() {
+    List<SimulatedStorage> old = domain.disks.stream().map(disk -> disk.copy()).toList();
+    History wanted = domain.history.copyUpTo(Long.MAX_VALUE);
+    skipEra1(old.get(1).copy());
+    ALL.forEach(domain::kill);
+    for (int node = 0; node < 2; node++) {
+      domain.taps.set(node, new Tap());
+      domain.startStranger(node, old.get(node), wanted);
+    }
+    proceedWithout(2, 0);
+    domain.node(domain.awaitLeader()).machine().propose(7);
+    domain.runFor(1000);
+
+    domain.taps.get(2).loseTerm();
+    domain.reboot(2);
+    domain.await(
+        "a rebuild",
+        () -> ALL.stream().anyMatch(node -> domain.state(node).startsWith("rebuilding from")));
+    assertThat(domain.state(2)).startsWith("rebuilding from");
+    domain.kill(2);
+    domain.startStranger(2, domain.disks.get(2), wanted);
+
+    domain.await("it serves", () -> domain.node(2).machine().isServing());
+    assertThat(wanted.size()).isEqualTo(26);
+    assertThat(ALL).allMatch(node -> domain.node(node).machine().applied() >= wanted.lastIndex());
+  }
+
+  /** Node 2 hears only the term of an override that comes to nothing, and goes on with node 1. */
+  private void skipEra1(SimulatedStorage oldDiskOfNode1) {
+    domain.kill(2);
+    domain.reboot(1);
+    proceedWithout(2, 0);
+    domain.await("it is taken", () -> domain.node(0).log().status().era() == 1);
+    domain.kill(1);
+    domain.reboot(2);
+    domain.runFor(1000);
+    domain.kill(0);
+    domain.restart(1, oldDiskOfNode1);
+    proceedWithout(0, 2);
+    domain.commitEverywhere(30);
+    assertThat(domain.node(2).log().status().era()).isEqualTo(2);
+  }
+
+  @Test
+  void theLostNodeRepairsAnOverrideWhoseOnlyStoreTurnsOutToBeDamaged() {
+    domain.commit(200, 5000); // So that the log alone cannot fill an empty node.
+    domain.commitEverywhere(5);
+    ALL.forEach(domain::kill);
+    domain.reboot(0);
+    domain.restart(1, domain.emptyDisk());
+    proceedWithout(2, 0);
+    domain.disks.get(0).store().damage(new SplittableRandom(1));
+    domain.runFor(30_000);
+    assertThat(domain.state(0)).startsWith("waiting for a sibling's store");
+
+    domain.reboot(2);
+
+    expectAllOf(230);
   }
 
   private void overrideWithoutNode0(int times) {

@@ -1,5 +1,6 @@
 package org.lattice.replication.copy;
 
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.log.CommitMark;
@@ -18,15 +19,21 @@ import org.lattice.replication.proto.ReplicationProto.SliceRequest;
  * @param terms what a store must be, if taking it is to lose nothing that still counts
  * @param holding what the node tells its siblings that it holds meanwhile
  * @param committed unless a sibling's log reaches this, two disks may have lost entries
+ * @param writtenEra the log's entries of later eras only open terms
  */
 public record Need(
-    String reason, int firstDonor, SliceRequest terms, Report holding, Position committed) {
+    String reason,
+    int firstDonor,
+    SliceRequest terms,
+    Report holding,
+    Position committed,
+    int writtenEra) {
   private static final Position UNKNOWN = new Position(Long.MAX_VALUE, Integer.MAX_VALUE);
 
   /** A leader has shown that this node's log is of no more use. */
   public static Need obsolete(String reason, int firstDonor, long minIndex, int minEra) {
     SliceRequest terms = SliceRequest.newBuilder().setMinIndex(minIndex).setMinEra(minEra).build();
-    return new Need(reason, firstDonor, terms, Report.getDefaultInstance(), Position.START);
+    return new Need(reason, firstDonor, terms, Report.getDefaultInstance(), Position.START, minEra);
   }
 
   /**
@@ -37,6 +44,7 @@ public record Need(
     SliceRequest.Builder terms = SliceRequest.newBuilder().setOrigin(state.origin());
     Report.Builder holding = Report.newBuilder().setEra(state.era()).setOrigin(state.origin());
     Position committed;
+    int writtenEra = Integer.MAX_VALUE;
     try (LogFiles files = new LogFiles(storage.disk())) {
       files.scan();
       LogFiles.Extent log = files.newest();
@@ -48,6 +56,7 @@ public record Need(
       terms.setMinIndex(log.first()).setMinEra(state.era());
       holding.setLastIndex(log.last());
       committed = log.committed();
+      writtenEra = NodeState.eraOf(log.writtenTerm());
     } catch (StorageException e) {
       if (e.kind() != StorageException.Kind.UNREADABLE) {
         throw e;
@@ -63,7 +72,17 @@ public record Need(
       // Not empty, but of unknown length.
       holding.setLastIndex(2);
     }
-    return new Need(reason, firstDonor, terms.build(), holding.build(), committed);
+    return new Need(reason, firstDonor, terms.build(), holding.build(), committed, writtenEra);
+  }
+
+  /**
+   * What to ask of a sibling that has declined. Until something is written after an override, the
+   * store of the node that it left out will still do, and may be the only one.
+   */
+  SliceRequest termsFor(Slice.@Nullable Intact sibling) {
+    return sibling != null && sibling.getEra() == writtenEra && writtenEra < terms.getMinEra()
+        ? terms.toBuilder().setMinEra(writtenEra).build()
+        : terms;
   }
 
   /**

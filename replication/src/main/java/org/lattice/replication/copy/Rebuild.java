@@ -246,7 +246,7 @@ public final class Rebuild {
     if (!need.hasLog() || !mayGiveUpLog()) {
       List<Integer> peers = scope.peers();
       int next = peers.get((peers.indexOf(transfer.donor) + 1) % peers.size());
-      transfer = new Transfer(next, need.terms());
+      transfer = new Transfer(next, need.termsFor(intact.get(next)));
       return;
     }
     Map.Entry<Integer, Slice.Intact> best =
@@ -380,25 +380,24 @@ public final class Rebuild {
   }
 
   private void install(DumpBlock.Head head, Runnable finishStore) {
-    boolean continued = transfer.terms.hasOrigin();
+    SliceRequest terms = transfer.terms;
     installing = true;
     retry.cancel();
     scope.inBackground(
         () -> {
-          fitLogTo(head, continued);
+          fitLogTo(head, terms);
           finishStore.run();
         },
         () -> scope.end(finished));
   }
 
-  /**
-   * @param continued the store was given as one that this node's log continues
-   */
-  private void fitLogTo(DumpBlock.Head head, boolean continued) {
+  private void fitLogTo(DumpBlock.Head head, SliceRequest terms) {
+    // Whether the store was given as one that this node's log continues.
+    boolean continued = terms.hasOrigin();
+    int era = continued ? terms.getMinEra() : state.era();
     EraNames names = new EraNames(head.getEraNamesMap());
-    boolean sameEra =
-        head.getEra() == state.era() && !names.differsFrom(state.names(), state.era());
-    if (!sameEra || (need.hasLog() && !continued)) {
+    boolean sameEra = head.getEra() == era && !names.differsFrom(state.names(), era);
+    if (!sameEra || era < state.era() || (need.hasLog() && !continued)) {
       state.setLacking(true);
     }
     if (!continued) {

@@ -44,6 +44,15 @@ public final class LogFiles implements AutoCloseable {
       return new Position(commitIndex, held ? entries.term(commitIndex) : 0);
     }
 
+    /** The term of its last entry that does more than open a term. */
+    int writtenTerm() {
+      long index = entries.last();
+      while (index > entries.first() && entries.term(index) != entries.term(index - 1)) {
+        index--;
+      }
+      return entries.term(index);
+    }
+
     boolean contains(Position position) {
       return reaches(position.index())
           && position.index() <= entries.last()
@@ -163,15 +172,18 @@ public final class LogFiles implements AutoCloseable {
   }
 
   /** What a run holds, and how far it shows that to be committed. */
-  public record Extent(long first, Position committed, long last) {}
+  public record Extent(long first, Position committed, long last, int writtenTerm) {}
 
   /** Of the newest run. All are 0 if there is none. */
   public Extent newest() {
     return runs.reversed().stream()
         .filter(run -> !run.entries.isEmpty())
         .findFirst()
-        .map(run -> new Extent(run.entries.first(), run.committed(), run.entries.last()))
-        .orElse(new Extent(0, Position.START, 0));
+        .map(
+            run ->
+                new Extent(
+                    run.entries.first(), run.committed(), run.entries.last(), run.writtenTerm()))
+        .orElse(new Extent(0, Position.START, 0, 0));
   }
 
   /** Visits what each run holds after an index, oldest first. */

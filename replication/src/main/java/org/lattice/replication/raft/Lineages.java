@@ -9,6 +9,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.replication.log.EraNames;
 import org.lattice.replication.log.Position;
@@ -59,13 +60,28 @@ final class Lineages {
    * with another name.
    */
   private static OptionalInt disputedEra(List<Report> all) {
-    return all.stream()
-        .flatMapToInt(one -> all.stream().flatMapToInt(other -> disputedEra(one, other).stream()))
+    return IntStream.concat(
+            all.stream()
+                .flatMapToInt(
+                    one -> all.stream().flatMapToInt(other -> disputedEra(one, other).stream())),
+            all.stream().mapToInt(Lineages::latestEra).filter(era -> wasBypassed(era, all)))
         .min();
   }
 
+  /** Two nodes are in a named era, and the third is beyond it without having heard of it. */
+  private static boolean wasBypassed(int era, List<Report> all) {
+    return all.stream().filter(one -> latestEra(one) == era && one.containsEraNames(era)).count()
+            == 2
+        && all.stream().anyMatch(one -> one.getEra() > era && !one.containsEraNames(era));
+  }
+
+  /** The era that a node is in, or is entering. */
+  private static int latestEra(Report report) {
+    return Math.max(report.getEra(), report.getExcuse().getEra());
+  }
+
   private static OptionalInt disputedEra(Report one, Report other) {
-    int era = Math.min(one.getEra(), Math.max(other.getEra(), other.getExcuse().getEra()));
+    int era = Math.min(one.getEra(), latestEra(other));
     return names(one).differsFrom(names(other), era) ? OptionalInt.of(era) : OptionalInt.empty();
   }
 
