@@ -117,6 +117,49 @@ class RenumberedVersionsTest extends CallStory {
         .containsExactly("second");
   }
 
+  @Test
+  void aDeltaWhosePredecessorWasLostIsRefusedThoughASplitDeferredIt() {
+    federation.account(ANN);
+    SimulatedDomain domain = federation.domain(A);
+    WriterId writer = new WriterId(ANN, 7);
+    Delta lost = Delta.of(writer, 1, 1, alice.hash(), ByteString.EMPTY, say(2, "first"));
+    Delta second = Delta.of(writer, 2, 1, alice.hash(), lost.link(), say(3, "second"));
+    domain.restore(backUp(A), 3);
+    federation.runFor(ofSeconds(20));
+    RawClient client = deferredBySplit(second);
+
+    client.submit(PAD, second);
+    federation.runFor(ofSeconds(10));
+
+    assertThat(client.received(ServerMessage::hasRefused)).hasSize(1);
+  }
+
+  @Test
+  void aDeltaWhosePredecessorWasDeferredIsNotRefused() {
+    federation.account(ANN);
+    WriterId writer = new WriterId(ANN, 7);
+    Delta first = Delta.of(writer, 1, 1, alice.hash(), ByteString.EMPTY, say(2, "first"));
+    Delta second = Delta.of(writer, 2, 1, alice.hash(), first.link(), say(3, "second"));
+    federation.domain(A).restore(backUp(A), 3);
+    federation.runFor(ofSeconds(20));
+    RawClient client = deferredBySplit(second);
+
+    client.submit(PAD, Delta.of(writer, 3, 1, alice.hash(), second.link(), say(4, "third")));
+    federation.runFor(ofSeconds(10));
+
+    assertThat(client.received(ServerMessage::hasRefused)).isEmpty();
+    assertThat(client.received(ServerMessage::hasDeferred)).hasSize(2);
+  }
+
+  private RawClient deferredBySplit(Delta delta) {
+    RawClient client = new RawClient(federation, ANN);
+    client.submit(PAD, delta);
+    federation.domain(A).call(root -> root.operator().halve(0));
+    federation.runFor(ofSeconds(5));
+    assertThat(client.received(ServerMessage::hasDeferred)).hasSize(1);
+    return client;
+  }
+
   private void postMany(int count) {
     for (int i = 0; i < count; i++) {
       assertThat(answer(post(ALICE, "new" + i, "new"))).isEqualTo("ok");

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.domain.budget.Starts;
+import org.lattice.domain.passage.HandedBack;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -50,8 +51,7 @@ final class Dealings {
 
   private boolean watchesInbox;
 
-  /** It has lost a session, or had deltas handed back here. */
-  private boolean interrupted;
+  final HandedBack handedBack = new HandedBack();
 
   private boolean gathering;
   private boolean retrying;
@@ -105,7 +105,8 @@ final class Dealings {
     if (passage != null) {
       Part part = partAt(passage);
       part.unanswered.add(writer, delta.number());
-      part.send(new ToShard.Submit(part.number, conversation, delta, interrupted));
+      boolean afterDeferral = handedBack.precedes(conversation, writer.id(), delta.number());
+      part.send(new ToShard.Submit(part.number, conversation, delta, afterDeferral));
     } else if (dropped.size() < MOST_WAITING_WRITERS) {
       dropped.merge(writer, delta.number(), Math::min);
       routes.await(connection);
@@ -185,7 +186,6 @@ final class Dealings {
       return;
     }
     opens.values().stream().filter(opened -> opened.part() == part).forEach(Opened::displace);
-    interrupted = true;
     part.unanswered.mergeInto(dropped);
     if ((connection.isProgram() && !watchesInbox) || !settle()) {
       routes.await(connection);
@@ -277,7 +277,6 @@ final class Dealings {
     for (var each = dropped.entrySet().iterator(); each.hasNext(); ) {
       var first = each.next();
       if (routes.to(first.getKey().conversation()) != null) {
-        interrupted = true;
         Deferred.Builder deferred =
             Deferred.newBuilder()
                 .setConversation(first.getKey().conversation())
@@ -285,6 +284,7 @@ final class Dealings {
                 .setNumber(first.getValue())
                 .setReason("the server was interrupted")
                 .setRetryMs(RESEND_MILLIS);
+        handedBack.add(deferred);
         connection.send(ServerMessage.newBuilder().setDeferred(deferred).build());
         each.remove();
       }

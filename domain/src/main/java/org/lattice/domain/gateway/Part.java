@@ -93,6 +93,9 @@ final class Part {
     switch (message) {
       case ToGateway.Answer answer -> {
         unanswered.answered(answer.message());
+        if (answer.message().hasDeferred()) {
+          connection.dealings().handedBack.add(answer.message().getDeferred());
+        }
         connection.sendAnswer(answer.message());
       }
       case ToGateway.Told told -> {

@@ -19,6 +19,7 @@ import org.lattice.document.PrivateReplies;
 import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
+import org.lattice.domain.passage.HandedBack;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
@@ -48,8 +49,8 @@ final class Session {
 
   long runBytes;
 
-  /** Deltas were handed back that nothing was missing before, so a gap may be our own doing. */
-  boolean hasDeferred;
+  /** Its gateway knows of these only a moment later. */
+  final HandedBack handedBack = new HandedBack();
 
   private final Sessions sessions;
   private final ToShard.Join join;
@@ -366,10 +367,13 @@ final class Session {
       goodbye(Goodbye.Cause.UNAUTHORIZED, "the token may not write in that conversation");
       return;
     }
-    hasDeferred |= submit.afterDeferral();
+    Delta delta = submit.delta();
+    boolean afterDeferral =
+        handedBack.precedes(submit.conversation(), delta.writer().id(), delta.number())
+            || submit.afterDeferral();
     if (sessions.views().has(submit.conversation()) || mayStart()) {
       resumeNow(submit.conversation());
-      sessions.views().of(submit.conversation()).submissions().submit(this, submit.delta());
+      sessions.views().of(submit.conversation()).submissions().submit(this, delta, afterDeferral);
     }
   }
 }

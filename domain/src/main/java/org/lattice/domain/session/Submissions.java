@@ -41,7 +41,7 @@ final class Submissions {
     return runs.isEmpty();
   }
 
-  void submit(Session session, Delta delta) {
+  void submit(Session session, Delta delta, boolean afterDeferral) {
     int own = 0;
     for (SubmittedRun run : runs.getOrDefault(delta.writer(), List.of())) {
       if (run.session == session) {
@@ -58,6 +58,7 @@ final class Submissions {
             : "a writer's deltas must come in order";
     SubmittedRun run = new SubmittedRun(parts, quotas, view, session, delta.writer());
     runs.computeIfAbsent(delta.writer(), _ -> new ArrayList<>(1)).add(run);
+    run.afterDeferral = afterDeferral;
     session.runs.add(run);
     retry.roughlyWithin(RETRY_NANOS);
     if (refusal == null) {

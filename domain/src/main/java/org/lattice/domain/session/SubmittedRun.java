@@ -58,6 +58,10 @@ final class SubmittedRun {
 
   final Session session;
   final WriterId writer;
+
+  /** It began behind a delta that had been handed back, which may explain a gap before it. */
+  boolean afterDeferral;
+
   private final SessionParts parts;
   private final Quotas quotas;
   private final View view;
@@ -281,12 +285,6 @@ final class SubmittedRun {
     close();
   }
 
-  /** Drops the deltas from this number on, for the client to send again. */
-  void defer(long number, String reason) {
-    session.hasDeferred = true;
-    handBack(number, reason);
-  }
-
   /**
    * The first delta's predecessor is not here, and has not come. Another connection may yet bring
    * it. But where history has been lost, the client may have been told that it was saved.
@@ -297,7 +295,7 @@ final class SubmittedRun {
 
     boolean lost =
         ledger.cache().restores().any()
-            && (!session.hasDeferred
+            && (!afterDeferral
                 || first.baseVersion() > copy.version()
                 || !ledger.histories().hashAt(copy, first.baseVersion()).equals(first.baseHash()));
     if (lost && holdsAllOfHost()) {
@@ -308,7 +306,7 @@ final class SubmittedRun {
           "The edits before this one were lost when the server was restored.");
     }
     if (!lost || idleNanos > 2 * ORPHAN_NANOS) {
-      handBack(first.number(), "the writer's earlier deltas are missing");
+      defer(first.number(), "the writer's earlier deltas are missing");
     }
   }
 
@@ -347,7 +345,8 @@ final class SubmittedRun {
     return !closed && (question == null || !question.isFinal(copy.version()));
   }
 
-  private void handBack(long number, String reason) {
+  /** Drops the deltas from this number on, for the client to send again. */
+  void defer(long number, String reason) {
     var dropped = pending.tailMap(number, true);
     dropped.values().forEach(delta -> quotas.release(session, delta));
     dropped.clear();
@@ -358,6 +357,7 @@ final class SubmittedRun {
             .setNumber(number)
             .setReason(reason)
             .setRetryMs(DEFER_MILLIS);
+    session.handedBack.add(deferred);
     session.send(ServerMessage.newBuilder().setDeferred(deferred));
     if (pending.isEmpty()) {
       close();
