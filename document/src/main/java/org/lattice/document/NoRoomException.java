@@ -4,7 +4,7 @@ package org.lattice.document;
 public final class NoRoomException extends RuntimeException {
   public NoRoomException(String conversation) {
     super(
-        conversation + " is too large for this node's memory, which its operator can raise",
+        conversation + " is too large for a node's memory, which its operator can raise",
         null,
         false,
         false);

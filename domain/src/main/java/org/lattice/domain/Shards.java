@@ -140,6 +140,7 @@ public final class Shards {
     root().domain().start();
     posts.found(ShardMap.ROOT, null);
     machine.storedShards().forEach(shard -> posts.found(shard, null));
+    roll.whenResized(this::findSmallestHeap);
     gossip.start();
     slowness.start();
     reach.keepLooking();
@@ -191,6 +192,7 @@ public final class Shards {
   }
 
   private void followMap() {
+    findSmallestHeap();
     // Its number may be another node's by now, whose connections its own would displace.
     machine.reach(
         map().members().stream()
@@ -200,12 +202,15 @@ public final class Shards {
     gossip.tellSoon();
   }
 
-  private NodeReport.Builder report() {
+  private void findSmallestHeap() {
     map().members().stream()
         .mapToLong(member -> roll.heapBytes(member.getNode()))
         .filter(bytes -> bytes > 0)
         .min()
         .ifPresent(settings.commons()::setSmallestHeap);
+  }
+
+  private NodeReport.Builder report() {
     return root()
         .domain()
         .balance()

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
@@ -49,6 +51,28 @@ class SmallHeapsTest {
   }
 
   @Test
+  void editsWaitWhileANodeIsTooSmallForAConversationThatHasGrown() {
+    AtomicBoolean shrunk = new AtomicBoolean();
+    Federation federation = smallWhere(_ -> shrunk.get());
+    SimulatedDomain host = federation.domain("a.test");
+    String id = create(federation, "pad", 9);
+    SimulatedNode leader = host.leader();
+    SimulatedNode small = host.nodes().get((leader.number() + 1) % SimulatedDomain.NODES);
+    OpenConversation pad = federation.user(ALICE, leader.number(), ClientListener.NONE).open(id);
+    shrunk.set(true);
+    small.restart();
+    federation.runFor(ofSeconds(5));
+
+    User.type(pad, "x");
+    federation.runFor(ofSeconds(10));
+    assertThat(copy(small, id).version()).isEqualTo(10);
+
+    shrunk.set(false);
+    small.restart();
+    federation.await("it is saved", () -> copy(leader, id).version() == 11);
+  }
+
+  @Test
   void aFollowerKeepsAConversationThatItCannotShowAndSaysWhy() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
     SimulatedDomain follower = federation.domain("b.test");
@@ -60,7 +84,7 @@ class SmallHeapsTest {
     var read = new Reads(node.domain(), BOB).document(large, Conversation::version);
     federation.await("it is answered", read::isDone);
 
-    assertThat(read.exceptionNow()).hasMessageContaining("too large for this node's memory");
+    assertThat(read.exceptionNow()).hasMessageContaining("too large for a node's memory");
     assertThat(
             follower
                 .call(domain -> new Inbox(domain, BOB).list(new InboxQuery("", null, "", 9)))

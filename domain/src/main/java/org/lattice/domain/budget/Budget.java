@@ -73,6 +73,11 @@ public record Budget(long heapBytes, int mostConnections) {
     return Math.max(hostedBulkBytes(), heapBytes / 7);
   }
 
+  /** Whether a stored document of that size fits beside what it is read into. */
+  public boolean canRead(long bytes) {
+    return heapBytes >= HEAP_FOR_ANY_CONVERSATION || bytes < heapBytes / 3;
+  }
+
   /** Whether a document of that weight can be in memory at all. */
   public boolean canHold(long weight) {
     return heapBytes >= HEAP_FOR_ANY_CONVERSATION || weight < heapBytes / 4 * 3;

@@ -28,7 +28,7 @@ public final class Commons {
   private final Map<String, LastUsed> lastUsed = new ConcurrentHashMap<>();
   private final Map<String, Map<String, Long>> nextLoads = new ConcurrentHashMap<>();
   private final Map<String, ConcurrentHashMultiset<String>> counts = new ConcurrentHashMap<>();
-  private volatile long hostedBulkBytes = Long.MAX_VALUE;
+  private volatile Budget smallest = Budget.USUAL;
 
   /** {@code grains} are by account, and {@code heldGrains} in all. Both are over all shards. */
   private record Use(
@@ -47,12 +47,12 @@ public final class Commons {
 
   /** Of the domain's nodes, any of which may come to hold any conversation. */
   public void setSmallestHeap(long bytes) {
-    hostedBulkBytes = new Budget(bytes).hostedBulkBytes();
+    smallest = new Budget(bytes);
   }
 
-  /** As {@link Budget#hostedBulkBytes}, of the domain's smallest node. */
-  public long hostedBulkBytes() {
-    return hostedBulkBytes;
+  /** That of the domain's smallest node. */
+  public Budget smallest() {
+    return smallest;
   }
 
   public LastUsed lastUsed(String use, long bytes) {

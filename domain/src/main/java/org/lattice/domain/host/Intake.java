@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Commons;
@@ -201,7 +202,7 @@ final class Intake implements Rounds.Source {
         isOpen(copy)
             && term.ledger().documents().canLoad(copy)
             && term.ledger().cache().mayLoad(copy, delta.writer().author())
-            && term.loop().attempt(() -> term.ledger().documents().of(copy));
+            && term.loop().attempt(() -> loadAsEveryNodeMust(copy));
     WriterQueue queue = now ? queue(new Key(copy.id(), delta.writer())) : null;
     if (queue == null) {
       return null;
@@ -244,6 +245,13 @@ final class Intake implements Rounds.Source {
       }
     }
     return queue;
+  }
+
+  private void loadAsEveryNodeMust(ConversationCopy copy) {
+    long mostBulk = term.ledger().cache().commons().smallest().shownBulkBytes();
+    if (term.ledger().documents().of(copy).bulk() > mostBulk) {
+      throw new NoRoomException(copy.id());
+    }
   }
 
   /** The queue of a writer of this domain, if it has been active lately. */
@@ -481,7 +489,7 @@ final class Intake implements Rounds.Source {
 
   private Order.Builder order(Delta delta, long lastKeyMillis) {
     Order.Builder order = Order.newBuilder().setDelta(delta.bytes());
-    long mostBulk = term.ledger().cache().commons().hostedBulkBytes();
+    long mostBulk = term.ledger().cache().commons().smallest().hostedBulkBytes();
     if (mostBulk != Long.MAX_VALUE && term.ledger().format() >= FIRST_FORMAT_WITH_BULK) {
       order.setMostBulk(mostBulk);
     }

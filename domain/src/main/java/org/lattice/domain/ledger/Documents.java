@@ -1,10 +1,13 @@
 package org.lattice.domain.ledger;
 
+import java.util.Map;
 import org.lattice.document.Conversation;
 import org.lattice.document.NoRoomException;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Cut;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Replay;
@@ -19,6 +22,7 @@ import org.lattice.protocol.Version;
  */
 public final class Documents {
   private static final int FAR_BEHIND_VERSIONS = 8192;
+  private static final int MOST_MEASURED = 256;
 
   /** A step of a check ends once it has taken this much {@link Conversation#effort}. */
   private static final int STEP_EFFORT = 1 << 20;
@@ -27,6 +31,9 @@ public final class Documents {
   private final ConversationCache cache;
   private final Histories histories;
   private final Signatures signatures;
+
+  /** By id and stored version, for the few whose weight does not tell. */
+  private final Map<String, Boolean> readable = new LruMap<>(MOST_MEASURED);
 
   /** A followed history failed a check. The command drops the bad part on every node. */
   public static final class FailedCheck extends Exception {
@@ -81,7 +88,20 @@ public final class Documents {
 
   /** False for one that was stored by a node with much more memory, and would end this one. */
   public boolean canLoad(ConversationCopy copy) {
-    return cache.budget().canHold(copy.unloadedWeight());
+    Budget budget = cache.budget();
+    long weight = copy.unloadedWeight();
+    if (budget.canRead(weight)) {
+      return true;
+    }
+    if (!budget.canHold(weight)) {
+      return false;
+    }
+    return readable.computeIfAbsent(
+        copy.id() + " " + copy.storedDocumentVersion,
+        _ -> {
+          byte[] saved = store.get(Keys.DOCUMENT.of(copy.id()));
+          return saved == null || budget.canRead(saved.length);
+        });
   }
 
   /**

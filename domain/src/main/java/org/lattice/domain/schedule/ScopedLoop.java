@@ -87,7 +87,7 @@ public final class ScopedLoop implements Loop {
     if (!(fault instanceof NoRoomException)) {
       loop.survive(fault);
     } else if (NO_ROOM_LINES.tryAcquire()) {
-      LOG.warn("{}. Its history is kept, but not shown here.", fault.getMessage());
+      LOG.warn("{}. Nothing of it is lost.", fault.getMessage());
     }
   }
 

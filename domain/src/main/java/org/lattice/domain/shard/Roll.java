@@ -21,6 +21,7 @@ public final class Roll {
   private final Map<Integer, Long> heardNanos = new HashMap<>();
   private final Map<Integer, Long> heapBytes = new HashMap<>();
   private final Map<Integer, Long> spareBytes = new ConcurrentHashMap<>();
+  private Runnable resized = () -> {};
   private Runnable listener = () -> {};
 
   public Roll(Loop loop) {
@@ -32,6 +33,11 @@ public final class Roll {
     listener = heard;
   }
 
+  /** For when a node names another heap than before. */
+  public void whenResized(Runnable task) {
+    resized = task;
+  }
+
   public void heard(int node, NodeReport report) {
     reports.put(node, report);
     if (report.hasFreeBytes()) {
@@ -39,7 +45,10 @@ public final class Roll {
           report.getCopiesList().stream().mapToLong(CopyReport::getBytes).max().orElse(0);
       spareBytes.put(node, report.getFreeBytes() - StoreFiles.reserveBytes(largest));
     }
-    heapBytes.put(node, report.getHeapBytes());
+    if (heapBytes(node) != report.getHeapBytes()) {
+      heapBytes.put(node, report.getHeapBytes());
+      resized.run();
+    }
     heardNanos.put(node, loop.nanos());
     listener.run();
   }
