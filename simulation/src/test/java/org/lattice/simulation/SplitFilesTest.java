@@ -1,13 +1,16 @@
 package org.lattice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.simulation.Sharing.noise;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.backup.BackupLoader;
@@ -30,6 +33,25 @@ class SplitFilesTest extends ShardStory {
     federation.linkDown(A);
     shared.forEach((pad, digest) -> assertThat(pad.download(ALICE, digest)).isEqualTo(digest));
     federation.heal(A);
+  }
+
+  @Test
+  void anAccountsUploadsCountOverAllOfANodesShards() {
+    awaitSaved(start(idIn(LEFT, 0)));
+    awaitSaved(start(idIn(RIGHT, 0)));
+    Sharing left = new Sharing(federation, idIn(LEFT, 0));
+    Sharing right = new Sharing(federation, idIn(RIGHT, 0));
+    CompletableFuture<ByteString> end = new CompletableFuture<>();
+    for (int i = 0; i < 8; i++) {
+      var _ = left.access(ALICE).add("a", 0, () -> end);
+    }
+    federation.runFor(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> right.upload(ALICE, noise(1))).hasMessageContaining("8 uploads");
+
+    end.complete(ByteString.EMPTY);
+    federation.runFor(Duration.ofSeconds(1));
+    assertThat(right.upload(ALICE, noise(1))).isEqualTo(Sharing.digestOf(noise(1)));
   }
 
   @Test

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
+import org.lattice.domain.budget.Tally;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leader;
@@ -36,7 +35,7 @@ import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
-import org.lattice.domain.setup.FileQuotas;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.LruMap;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -58,15 +57,18 @@ public final class ShardFiles {
   private final Leadership leadership;
   private final FileStore files;
   private final Heirlooms heirlooms;
-  private final Multiset<String> uploading = HashMultiset.create();
+  private final Tally ofAccounts;
+  private final Tally ofAll;
   private @Nullable Term term;
   private boolean serving;
 
-  public ShardFiles(FileParts parts, Environment environment, FileQuotas quotas) {
+  public ShardFiles(FileParts parts, Environment environment, Settings settings) {
     this.parts = parts;
     this.ledger = parts.ledger();
     this.leadership = parts.leadership();
-    this.files = new FileStore(parts, environment, quotas);
+    this.files = new FileStore(parts, environment, settings.fileQuotas());
+    this.ofAccounts = new Tally(parts.loop(), settings.commons(), "uploads", MOST_UPLOADS_OF_ONE);
+    this.ofAll = new Tally(parts.loop(), settings.commons(), "all uploads", MOST_UPLOADS);
     this.heirlooms = new Heirlooms(parts, files, this::askLeader);
     leadership.listen(files);
     leadership.calls().serve(WANTED, this::wanted);
@@ -90,17 +92,21 @@ public final class ShardFiles {
   /** Nothing is asked of the source if the file is refused for its stated size. */
   public CompletableFuture<Upload.Kept> upload(Upload.Terms terms, Pieces source) {
     requireFormat();
-    if (uploading.count(terms.payer()) >= MOST_UPLOADS_OF_ONE) {
+    if (!ofAccounts.take(terms.payer())) {
       throw new UnavailableException("you have " + MOST_UPLOADS_OF_ONE + " uploads under way");
     }
-    if (uploading.size() >= MOST_UPLOADS) {
+    if (!ofAll.take("")) {
+      ofAccounts.release(terms.payer());
       throw new UnavailableException("this node has all the uploads that it can take");
     }
-    uploading.add(terms.payer());
     return parts
         .calls()
         .follow(Upload.run(parts.loop(), files, terms, source))
-        .whenComplete((_, _) -> uploading.remove(terms.payer()));
+        .whenComplete(
+            (_, _) -> {
+              ofAccounts.release(terms.payer());
+              ofAll.release("");
+            });
   }
 
   /** Whether the bytes are here, or were lacking when the history named them. */

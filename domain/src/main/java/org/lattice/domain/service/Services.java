@@ -122,9 +122,7 @@ public final class Services {
     contacts = new Contacts(environment.loop(), names);
     files =
         new ShardFiles(
-            new FileParts(scope, ledger, leadership, calls, gathering),
-            environment,
-            settings.fileQuotas());
+            new FileParts(scope, ledger, leadership, calls, gathering), environment, settings);
     copies = new Copies(scope, ledger, leadership, calls);
     SessionParts parts =
         new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
