@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,22 @@ class SmallHeapsTest {
         .extracting(Summary::id)
         .containsExactly(large, small);
     assertThat(copy(node, large).stop()).isNull();
+  }
+
+  /** A known issue, so it is expected to fail: the search should find it, or say that it cannot. */
+  @Test
+  void aSearchStillMissesWhatDoesNotFitWithoutSayingSo() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    SimulatedDomain follower = federation.domain("b.test");
+    String id = create(federation, "large", 9);
+    User.type(federation.user(ALICE).open(id), " needle ");
+    federation.await("it has all", () -> copy(follower.nodes().getFirst(), id).version() == 11);
+
+    var page =
+        follower.call(domain -> new Inbox(domain, BOB).list(new InboxQuery("needle", null, "", 9)));
+
+    assertThatThrownBy(() -> assertThat(page.partial() || !page.conversations().isEmpty()).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
