@@ -57,6 +57,7 @@ public final class NodeKeys {
   private volatile @Nullable String problem;
   private volatile boolean fetched;
 
+  /** Clients refuse a chain once any of its certificates has expired. */
   private record Shown(SslContext context, Instant expiry) {}
 
   NodeKeys(NodeConfig config) throws IOException {
@@ -95,6 +96,13 @@ public final class NodeKeys {
   /** Whether the operator wants traffic with the domain: it has a root and is not blocked. */
   public boolean welcomes(String domain) {
     return keyring.domains().contains(domain) && !keyring.blocked(domain);
+  }
+
+  /**
+   * Whether there is no traffic with the domain by the directory's word, and not the operator's.
+   */
+  public boolean isRetired(String domain) {
+    return keyring.blocked(domain) && !keyring.blockedByOperator(domain);
   }
 
   Security siblings() throws IOException {
@@ -192,7 +200,10 @@ public final class NodeKeys {
     try {
       return new Shown(
           build(SslContextBuilder.forServer(credential.key(), credential.chain())),
-          credential.certificate().getNotAfter().toInstant());
+          credential.chain().stream()
+              .map(one -> one.getNotAfter().toInstant())
+              .min(Instant::compareTo)
+              .orElseThrow());
     } catch (IllegalArgumentException | SSLException e) {
       throw new KeysException(
           files.chain() + " cannot be used for TLS: " + Throwables.getRootCause(e).getMessage(), e);

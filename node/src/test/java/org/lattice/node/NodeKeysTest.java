@@ -186,6 +186,22 @@ class NodeKeysTest {
         .hasMessageContaining(cause);
   }
 
+  @Test
+  void warnsBeforeAnIntermediateCertificateExpires() throws Exception {
+    make(
+        """
+        openssl req -x509 -newkey rsa -nodes -keyout ca.key -subj /CN=middle -days 3 >middle
+        openssl genrsa >key
+        openssl req -x509 -key key -subj /CN=localhost -CA middle -CAkey ca.key -days 300 >crt
+        cat crt middle key >all
+        """);
+
+    assertThat(showing("certificate = '../all'").problems(Instant.now()))
+        .singleElement()
+        .asString()
+        .contains("the certificate for users expires at");
+  }
+
   private void make(String script) throws Exception {
     String certify = "certify() { openssl req -x509 -key key -subj /CN=localhost >crt; }; ";
     var builder = new ProcessBuilder("sh", "-ec", certify + script).directory(dir.toFile());

@@ -108,7 +108,9 @@ public final class Seals {
   /** Takes any bytes, and leaves them unchanged. */
   public Opened open(String from, byte[] frame) {
     if (keyring.blocked(from)) {
-      return new Opened.Rejected(from + " is blocked");
+      return new Opened.Rejected(
+          from
+              + (keyring.blockedByOperator(from) ? " is blocked" : " is retired in the directory"));
     }
     if (frame.length == 0) {
       return new Opened.Rejected("a frame is empty");

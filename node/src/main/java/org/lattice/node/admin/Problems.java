@@ -64,13 +64,13 @@ final class Problems {
     return reports.gather().thenApply(all -> NodeStatus.of(node, all, this));
   }
 
-  /** By host. Edits for one that is not welcome wait because the operator chose so. */
+  /** By host. Edits for one that is blocked or untrusted wait because the operator chose so. */
   SortedMap<String, Double> saveWaitSeconds(List<ShardReport> shards) {
     SortedMap<String, Double> seconds = new TreeMap<>(Map.of(node.config().domain(), 0.0));
     for (ShardReport shard : shards) {
       shard.saveWaitSeconds().forEach((host, wait) -> seconds.merge(host, wait, Math::max));
     }
-    seconds.keySet().removeIf(host -> !node.keys().welcomes(host));
+    seconds.keySet().removeIf(host -> !node.keys().welcomes(host) && !node.keys().isRetired(host));
     return seconds;
   }
 
@@ -97,7 +97,14 @@ final class Problems {
     saveWaitSeconds(shards)
         .forEach(
             (host, seconds) -> {
-              if (seconds >= SLOW_SAVE_SECONDS) {
+              if (seconds >= SLOW_SAVE_SECONDS && node.keys().isRetired(host)) {
+                problems.add(
+                    new Problem(
+                        "the federation's directory has retired "
+                            + host
+                            + ", and edits for it are held",
+                        "ask the keeper, or accept it with lattice trust block"));
+              } else if (seconds >= SLOW_SAVE_SECONDS) {
                 problems.add(
                     new Problem(
                         "saves to " + host + " are slow",
