@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +18,10 @@ final class Lines {
   private final StringBuilder text = new StringBuilder();
   private Map<String, String> attributes = Map.of();
   private boolean begun;
+  private boolean blank = true;
+
+  /** At each depth, the number from which a reader's next item would count on. */
+  private final long[] numbers = new long[RichText.MOST_INDENT + 1];
 
   /** No more than the delta will take. A short source can repeat a long link many times. */
   private long size;
@@ -25,6 +30,12 @@ final class Lines {
     Map<String, String> more = new TreeMap<>(attributes);
     more.put(key, value);
     return more;
+  }
+
+  /** That of a line. A paragraph's kind is empty. */
+  static Map<String, String> marker(String kind, int indent) {
+    Map<String, String> marker = kind.isEmpty() ? Map.of() : Map.of("line", kind);
+    return indent == 0 ? marker : with(marker, "indent", Integer.toString(indent));
   }
 
   /** The style of a link's text. An attribute cannot hold every address: see {@link #endLink}. */
@@ -51,6 +62,16 @@ final class Lines {
       add("\n", with(marker, "first", "1"));
     }
     begun = true;
+    int indent = Integer.parseInt(marker.getOrDefault("indent", "0"));
+    Arrays.fill(numbers, Math.min(indent, RichText.MOST_INDENT), numbers.length, 0);
+  }
+
+  /** Starts an item that shows this number, whatever came before it. */
+  void startNumbered(int indent, long number) {
+    int depth = Math.min(indent, RichText.MOST_INDENT);
+    Map<String, String> marker = marker("number", indent);
+    start(number == numbers[depth] + 1 ? marker : with(marker, "start", Long.toString(number)));
+    numbers[depth] = number;
   }
 
   /** Text without a line break, unless that is a marker. */
@@ -65,6 +86,7 @@ final class Lines {
     }
     size += more.length();
     checkSize(size);
+    blank &= more.isBlank();
     text.append(more);
   }
 
@@ -82,8 +104,14 @@ final class Lines {
 
   /** Without a label it shows its address. Without an address it is only text. */
   void addLink(String label, String url, Map<String, String> style) {
-    add(label.isEmpty() ? url : label, linked(style, url), Map.of());
-    if (!label.isEmpty()) {
+    addLink(label, url, style, Map.of());
+  }
+
+  void addLink(
+      String label, String url, Map<String, String> style, Map<String, String> afterBreak) {
+    boolean labelled = url.isEmpty() || !label.isBlank();
+    add(labelled ? label : url, linked(style, url), afterBreak);
+    if (labelled) {
       endLink(url);
     }
   }
@@ -91,7 +119,7 @@ final class Lines {
   /** An address that was too long to be a link follows its text. */
   void endLink(String url) {
     if (isTooLong(url)) {
-      add(" " + url, Map.of());
+      add(" " + url, Map.of(), Map.of());
     }
   }
 
@@ -106,8 +134,8 @@ final class Lines {
             });
   }
 
-  boolean isEmpty() {
-    return size == 0;
+  boolean isBlank() {
+    return blank;
   }
 
   List<Span> finish() {

@@ -1,5 +1,6 @@
 package org.lattice.node.api;
 
+import static org.lattice.node.api.Lines.marker;
 import static org.lattice.node.api.Lines.with;
 
 import java.util.List;
@@ -9,7 +10,6 @@ import java.util.regex.Pattern;
 import org.commonmark.ext.gfm.strikethrough.Strikethrough;
 import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
 import org.commonmark.node.BlockQuote;
-import org.commonmark.node.BulletList;
 import org.commonmark.node.Code;
 import org.commonmark.node.Emphasis;
 import org.commonmark.node.FencedCodeBlock;
@@ -86,23 +86,19 @@ final class MarkdownText {
   }
 
   private void items(ListBlock list, int indent) {
+    long count = 0;
     for (Node item = list.getFirstChild(); item != null; item = item.getNext()) {
-      Map<String, String> marker =
-          marker(list instanceof OrderedList ? "number" : "bullet", indent);
-      if (list instanceof OrderedList numbered
-          && item.getPrevious() == null
-          && (numbered.getMarkerStartNumber() != 1 || list.getPrevious() instanceof OrderedList)) {
-        marker = with(marker, "start", numbered.getMarkerStartNumber().toString());
-      }
       Node rest = item.getFirstChild();
-      if (rest instanceof Paragraph) {
-        if (list instanceof BulletList && rest.getFirstChild() instanceof Text text) {
-          marker = takeBox(text, marker);
-        }
-        line(rest, marker, marker("", indent + 1));
-        rest = rest.getNext();
+      if (list instanceof OrderedList numbered) {
+        lines.startNumbered(indent, numbered.getMarkerStartNumber() + count++);
+      } else if (rest instanceof Paragraph && rest.getFirstChild() instanceof Text text) {
+        lines.start(takeBox(text, marker("bullet", indent)));
       } else {
-        lines.start(marker);
+        lines.start(marker("bullet", indent));
+      }
+      if (rest instanceof Paragraph) {
+        inlines(rest, Map.of(), marker("", indent + 1));
+        rest = rest.getNext();
       }
       blocks(rest, "", indent + 1);
     }
@@ -143,21 +139,39 @@ final class MarkdownText {
   private void link(
       Node node, String to, Map<String, String> style, Map<String, String> afterBreak) {
     if (to.startsWith(MENTION)) {
-      String whom = to.substring(MENTION.length());
-      inlines(
-          node,
-          with(style, "mention", whom.equals("everyone") ? whom : PeopleCalls.address(whom)),
-          afterBreak);
-    } else if (node.getFirstChild() == null) {
-      lines.addLink("", to, style);
-    } else {
+      String named = to.substring(MENTION.length());
+      String whom = named.equals("everyone") ? named : PeopleCalls.address(named);
+      Map<String, String> mention = with(style, "mention", whom);
+      lines.add(hasWords(node) ? "" : "@" + whom, mention);
+      inlines(node, mention, afterBreak);
+    } else if (!to.isEmpty() && (style.containsKey("link") || style.containsKey("mention"))) {
+      // Text leads to one place only, so the inner address follows it.
+      inlines(node, style, afterBreak);
+      lines.add(" (", Map.of());
+      lines.addLink("", to, Map.of(), afterBreak);
+      lines.add(")", Map.of());
+    } else if (hasWords(node)) {
       inlines(node, Lines.linked(style, to), afterBreak);
       lines.endLink(to);
+    } else {
+      lines.addLink("", to, style, afterBreak);
+      inlines(node, Lines.linked(style, to), afterBreak);
     }
   }
 
-  private static Map<String, String> marker(String kind, int indent) {
-    Map<String, String> marker = kind.isEmpty() ? Map.of() : Map.of("line", kind);
-    return indent == 0 ? marker : with(marker, "indent", Integer.toString(indent));
+  private static boolean hasWords(Node parent) {
+    for (Node node = parent.getFirstChild(); node != null; node = node.getNext()) {
+      boolean found =
+          switch (node) {
+            case Text text -> !text.getLiteral().isBlank();
+            case Code code -> !code.getLiteral().isBlank();
+            case HtmlInline _ -> true;
+            default -> hasWords(node);
+          };
+      if (found) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -32,7 +32,7 @@ import org.lattice.document.Span;
  * Every attribute's value is untrusted.
  */
 final class RichText {
-  private static final int MOST_INDENT = 6;
+  static final int MOST_INDENT = 6;
 
   /** A message's headings rank below the transcript's title and bylines. */
   private static final int HEADINGS_BELOW = 2;

@@ -1,14 +1,15 @@
 package org.lattice.node.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.lattice.node.api.SlackJson.objects;
+import static org.lattice.node.api.SlackJson.text;
+import static org.lattice.node.api.SlackJson.words;
 
-import java.net.URLDecoder;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.lattice.document.Span;
 import org.lattice.node.http.HttpException;
-import org.lattice.node.http.Json;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -16,47 +17,50 @@ import tools.jackson.databind.JsonNode;
  * hold nothing to read, such as the channel and the icon, are passed over.
  */
 final class SlackPayload {
-  private static final String FORM = "payload=";
   private static final Map<String, String> PLAIN = Map.of();
   private static final Map<String, String> BOLD = Map.of("bold", "1");
 
+  /** The parts of a block that are read first, in this order. */
+  private static final List<String> PARTS =
+      List.of("title", "label", "text", "description", "fields", "elements", "rows", "accessory");
+
+  /** Of its other strings, these are for readers. */
+  private static final Set<String> WORDS = Set.of("alt_text", "author_name", "provider_name");
+
+  private static final Set<String> ADDRESSES =
+      Set.of("url", "title_url", "video_url", "image_url", "thumbnail_url");
+
+  /** A control's dialog, settings and repeated options. */
+  private static final Set<String> UNSHOWN =
+      Set.of("confirm", "filter", "dispatch_action_config", "initial_option", "initial_options");
+
   private final Lines lines = new Lines();
   private final SlackText markup = new SlackText(lines);
+  private final SlackRichText rich = new SlackRichText(lines);
 
   private SlackPayload() {}
 
-  /** The body is JSON, or a form whose one field {@code payload} is. */
   static List<Span> parse(String body) {
     Lines.checkSize(body.length());
-    JsonNode payload;
-    try {
-      payload =
-          Json.MAPPER.readTree(
-              body.startsWith(FORM)
-                  ? URLDecoder.decode(body.substring(FORM.length()), UTF_8)
-                  : body);
-    } catch (JacksonException e) {
-      throw HttpException.badRequest("The body is not JSON: " + e.getOriginalMessage());
-    }
     SlackPayload message = new SlackPayload();
-    message.add(payload);
-    if (message.lines.isEmpty()) {
+    message.add(SlackJson.read(HookBody.json(body), "The body"));
+    if (message.lines.isBlank()) {
       throw HttpException.badRequest("Give some text, blocks or attachments.");
     }
     return message.lines.finish();
   }
 
   private void add(JsonNode payload) {
-    payload.path("blocks").forEach(this::block);
+    objects(payload, "blocks").forEach(this::block);
     // Beside blocks, it is only for Slack's notifications.
-    if (lines.isEmpty()) {
+    if (lines.isBlank()) {
       if (payload.path("mrkdwn").asBoolean(true)) {
         markup.add(text(payload, "text"));
       } else {
         plain(text(payload, "text"), PLAIN, "");
       }
     }
-    payload.path("attachments").forEach(this::attachment);
+    objects(payload, "attachments").forEach(this::attachment);
   }
 
   private void attachment(JsonNode attachment) {
@@ -65,18 +69,20 @@ final class SlackPayload {
     plain(text(attachment, "title"), BOLD, text(attachment, "title_link"));
     boolean bare =
         (text(attachment, "title") + text(attachment, "text")).isBlank()
-            && attachment.path("fields").isEmpty()
-            && attachment.path("blocks").isEmpty();
+            && objects(attachment, "fields").isEmpty()
+            && objects(attachment, "blocks").isEmpty();
     markup.add(text(attachment, bare ? "fallback" : "text"));
-    for (JsonNode field : attachment.path("fields")) {
+    for (JsonNode field : objects(attachment, "fields")) {
+      if (!field.isEmpty() && !field.has("title") && !field.has("value") && !field.has("short")) {
+        throw SlackJson.malformed("fields");
+      }
       plain(text(field, "title"), BOLD, "");
       markup.add(text(field, "value"));
     }
-    attachment.path("blocks").forEach(this::block);
-    for (JsonNode action : attachment.path("actions")) {
-      link(text(action, "text"), text(action, "url"));
-    }
+    objects(attachment, "blocks").forEach(this::block);
+    objects(attachment, "actions").forEach(this::button);
     link("", text(attachment, "image_url"));
+    link("", text(attachment, "thumb_url"));
     markup.add(text(attachment, "footer"));
   }
 
@@ -86,59 +92,53 @@ final class SlackPayload {
       case "mrkdwn" -> markup.add(text(block, "text"));
       case "markdown" -> new MarkdownText(lines).add(text(block, "text"));
       case "header" ->
-          lines.addLines(
-              SlackText.unescape(text(block.path("text"), "text")), Map.of("line", "h2"));
-      case "image" -> link(text(block, "alt_text"), text(block, "image_url"));
-      case "button" -> link(text(block.path("text"), "text"), text(block, "url"));
-      case "rich_text_section" -> richText(block, PLAIN);
-      case "rich_text_quote" -> richText(block, Map.of("line", "quote"));
-      case "rich_text_preformatted" -> richText(block, Map.of("line", "code"));
-      default -> {
-        // Of a kind that is not known here, at least the words arrive.
-        if (block.path("text").isValueNode()) {
-          plain(text(block, "text"), PLAIN, "");
-        }
-        for (String part : List.of("title", "text", "fields", "elements", "rows", "accessory")) {
-          if (block.path(part).isContainer()) {
-            block(block.path(part));
-          }
-        }
-        if (block.isArray()) {
-          block.forEach(this::block);
-        }
+          lines.addLines(SlackText.unescape(words(block, "text")), Map.of("line", "h2"));
+      case "image" -> {
+        plain(words(block, "title"), PLAIN, "");
+        String url = text(block, "image_url");
+        link(text(block, "alt_text"), url.isEmpty() ? text(block.path("slack_file"), "url") : url);
+      }
+      case "button" -> button(block);
+      case "rich_text_section" -> rich.section(block, "");
+      case "rich_text_quote" -> rich.section(block, "quote");
+      case "rich_text_preformatted" -> rich.section(block, "code");
+      case "rich_text_list" -> rich.list(block);
+      default -> parts(block);
+    }
+  }
+
+  /** Of a kind that is not known here, at least the words and addresses arrive. */
+  private void parts(JsonNode block) {
+    if (block.isArray()) {
+      block.forEach(this::block);
+    } else if (block.isValueNode()) {
+      plain(text(block), PLAIN, "");
+    }
+    Set<String> names = new LinkedHashSet<>(PARTS);
+    names.removeIf(name -> !block.has(name));
+    names.addAll(block.propertyNames());
+    names.removeAll(UNSHOWN);
+    for (String name : names) {
+      if (block.path(name).isContainer() || PARTS.contains(name) || WORDS.contains(name)) {
+        block(block.path(name));
+      } else if (ADDRESSES.contains(name)) {
+        link("", text(block, name));
       }
     }
   }
 
-  private void richText(JsonNode section, Map<String, String> marker) {
-    lines.start(marker);
-    for (JsonNode element : section.path("elements")) {
-      switch (text(element, "type")) {
-        case "broadcast" -> lines.add("@everyone", Map.of("mention", "everyone"));
-        case "link" -> lines.addLink(text(element, "text"), text(element, "url"), PLAIN);
-        default -> lines.add(text(element, "text"), PLAIN, marker);
-      }
-    }
+  private void button(JsonNode button) {
+    link(words(button, "text"), text(button, "url"));
   }
 
   private void link(String label, String url) {
-    if (!url.isEmpty()) {
-      plain(label.isBlank() ? url : label, PLAIN, url);
-    }
+    plain(label, PLAIN, url);
   }
 
   private void plain(String text, Map<String, String> style, String url) {
-    if (!text.isBlank()) {
+    if (!text.isBlank() || !url.isBlank()) {
       lines.start(PLAIN);
       lines.addLink(SlackText.unescape(text).stripTrailing(), url, style);
     }
-  }
-
-  private static String text(JsonNode owner, String field) {
-    JsonNode value = owner.path(field);
-    if (value.isContainer()) {
-      throw HttpException.badRequest("The field " + field + " is malformed.");
-    }
-    return value.isNull() ? "" : value.asString("");
   }
 }

@@ -3,7 +3,10 @@ package org.lattice.node.api;
 import static org.lattice.node.api.Lines.with;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,16 +21,35 @@ final class SlackText {
   private static final Pattern QUOTE = Pattern.compile("(>|&gt;) ?");
   private static final Set<String> EVERYONE = Set.of("!channel", "!here", "!everyone");
 
-  /** A style ends at the next mark of its kind, so that a line of stray marks takes linear time. */
-  private static final Pattern MARKUP =
+  private static final String DATE = "!date^";
+
+  /** After a bare address, these belong to the sentence. */
+  private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(".,;:!?)]'\"…”’»。、，！？）");
+
+  private static final CharMatcher MARKS = CharMatcher.anyOf("*_~");
+
+  /** Code, references and bare addresses. A mark inside one is no style's. */
+  private static final Pattern UNIT =
       Pattern.compile(
           """
           `(?<code>[^`]++)`
-          | <(?<target>(?:https?://|mailto:|[@!])[^<>|\\s]++) (?:\\|(?<label>[^<>]*+))?>
-          | (?<url>https?://[^\\s<>]*[^\\s<>.,;:!?)\\]'"])
-          | (?<![\\p{L}\\p{N}*]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s) \\* (?![\\p{L}\\p{N}*])
-          | (?<![\\p{L}\\p{N}_]) _ (?<italic>[^_\\s][^_]*+) (?<!\\s) _ (?![\\p{L}\\p{N}_])
-          | (?<![\\p{L}\\p{N}~]) ~ (?<strike>[^~\\s][^~]*+) (?<!\\s) ~ (?![\\p{L}\\p{N}~])
+          | <(?<target>!date\\^[^<>|]++ | (?:https?://|mailto:|[@!])[^<>|\\s]++)
+            (?:\\|(?<label>[^<>]*+))?>
+          | (?<other><[a-z][a-z0-9+.-]*+:[^<>|\\s]++ (?:\\|[^<>]*+)?>)
+          | (?<url>https?://[^\\s<>`]+?) (?=[\\s<>`] | &[lg]t; | \\z)
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  /** A style ends at the next mark of its kind, so that a line of stray marks takes linear time. */
+  private static final Pattern STYLE =
+      Pattern.compile(
+          """
+          (?<![\\p{L}\\p{N}*]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s[*_~]{0,2})
+            \\* (?![\\p{L}\\p{N}*])
+          | (?<![\\p{L}\\p{N}_]) _ (?<italic>[^_\\s][^_]*+) (?<!\\s[*_~]{0,2})
+            _ (?![\\p{L}\\p{N}_])
+          | (?<![\\p{L}\\p{N}~]) ~ (?<strike>[^~\\s][^~]*+) (?<!\\s[*_~]{0,2})
+            ~ (?![\\p{L}\\p{N}~])
           """,
           Pattern.COMMENTS);
 
@@ -68,36 +90,79 @@ final class SlackText {
   }
 
   private void inline(String text, Map<String, String> style) {
+    BitSet inUnit = new BitSet();
+    char[] masked = text.toCharArray();
+    for (Matcher unit = UNIT.matcher(text); unit.find(); ) {
+      inUnit.set(unit.start(), unit.end());
+      // The marks at the end of a bare address may close a style, though they open none.
+      String whole =
+          unit.group("url") == null
+              ? unit.group()
+              : MARKS.or(PUNCTUATION).trimTrailingFrom(unit.group());
+      Arrays.fill(masked, unit.start(), unit.start() + whole.length(), '.');
+    }
+    Matcher found = STYLE.matcher(new String(masked));
     int at = 0;
-    for (Matcher found = MARKUP.matcher(text); found.find(); at = found.end()) {
+    for (int from = 0; found.find(from); from = Math.max(at, found.start() + 1)) {
+      for (String name : List.of("bold", "italic", "strike")) {
+        if (found.start(name) >= 0 && !inUnit.get(found.start())) {
+          units(text.substring(at, found.start()), style);
+          inline(text.substring(found.start(name), found.end(name)), with(style, name, "1"));
+          at = found.end();
+        }
+      }
+    }
+    units(text.substring(at), style);
+  }
+
+  private void units(String text, Map<String, String> style) {
+    int at = 0;
+    for (Matcher found = UNIT.matcher(text); found.find(); at = found.end()) {
       lines.add(unescape(text.substring(at, found.start())), style);
       if (found.group("code") != null) {
         lines.add(unescape(found.group("code")), with(style, "code", "1"));
       } else if (found.group("url") != null) {
-        lines.addLink("", unescape(found.group()), style);
+        bareAddress(unescape(found.group()), style);
       } else if (found.group("target") != null) {
-        reference(found, style);
+        String label = Strings.nullToEmpty(found.group("label"));
+        reference(unescape(found.group("target")), unescape(label), style);
       } else {
-        for (String name : List.of("bold", "italic", "strike")) {
-          if (found.group(name) != null) {
-            inline(found.group(name), with(style, name, "1"));
-          }
-        }
+        lines.add(unescape(found.group("other")), style);
       }
     }
     lines.add(unescape(text.substring(at)), style);
   }
 
-  private void reference(Matcher found, Map<String, String> style) {
-    String target = unescape(found.group("target"));
-    String label = unescape(Strings.nullToEmpty(found.group("label")));
+  /** A final bracket is part of it if its pair is. */
+  private void bareAddress(String text, Map<String, String> style) {
+    int end = PUNCTUATION.trimTrailingFrom(text).length();
+    int open = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (next == '(' || next == '[') {
+        open++;
+      } else if (open > 0 && (next == ')' || next == ']')) {
+        open--;
+        end = Math.max(end, i + 1);
+      }
+    }
+    lines.addLink("", text.substring(0, end), style);
+    lines.add(text.substring(end), style);
+  }
+
+  /** What is written {@code <target|label>}. One of Slack's own ids with no label stays so. */
+  void reference(String target, String label, Map<String, String> style) {
     String address = target.substring(1).toLowerCase(Locale.ROOT);
+    List<String> parts = Splitter.on('^').limit(4).splitToList(target);
     if (EVERYONE.contains(target)) {
       lines.add("@everyone", with(style, "mention", "everyone"));
     } else if (target.startsWith("@") && Names.isAddress(address)) {
       lines.add("@" + address, with(style, "mention", address));
-    } else if (target.startsWith("@") || target.startsWith("!")) {
-      lines.add(label.isEmpty() ? unescape(found.group()) : label, style);
+    } else if (target.startsWith(DATE) && parts.size() > 2) {
+      String url = parts.size() > 3 ? parts.get(3) : "";
+      lines.addLink(SlackDate.shown(parts.get(1), parts.get(2), label), url, style);
+    } else if (CharMatcher.anyOf("@!#").matches(target.charAt(0))) {
+      lines.add(label.isEmpty() ? "<" + target + ">" : label, style, Map.of());
     } else {
       lines.addLink(label, target, style);
     }

@@ -128,6 +128,119 @@ class OtherFormatsTest {
     }
   }
 
+  @Test
+  void richTextKeepsEveryKindOfElement() {
+    assertThat(
+            slack(
+                """
+                {'blocks':[{'type':'rich_text','elements':[{'type':'rich_text_section','elements':[
+                  {'type':'text','text':'ok','style':{'strike':true,'bold':false}},
+                  {'type':'text','text':' '},{'type':'emoji','name':'x'},
+                  {'type':'user','user_id':'U1'},{'type':'user','user_id':'bob@b.test'},
+                  {'type':'channel','channel_id':'C1'},{'type':'usergroup','usergroup_id':'S1'},
+                  {'type':'team','team_id':'T1'},{'type':'color','value':'#F00'},
+                  {'type':'date','timestamp':1,'format':'{ago}','fallback':'then','url':'https://a.test'},
+                  {'type':'date','timestamp':90000,'format':' due {date_long} at {time}'}]},
+                 {'type':'rich_text_list','style':'ordered','offset':2,'elements':[
+                  {'type':'rich_text_section','elements':[{'type':'text','text':'c\\nmore'}]},
+                  {'type':'rich_text_section','elements':[{'type':'text','text':'d'}]}]},
+                 {'type':'rich_text_list','style':'bullet','indent':1,'elements':[
+                  {'type':'rich_text_section','elements':[{'type':'text','text':'e'}]}]}]}]}"""))
+        .isEqualTo(
+            """
+            {strike=1|ok} :x:<@U1>{mention=bob@b.test|@bob@b.test}<#C1><!subteam^S1><!team^T1>#F00\
+            {link=https://a.test|then} due 1970-01-02 at 01:00 UTC{line=number, start=3|¶}c\
+            {indent=1|¶}more{line=number|¶}d{indent=1, line=bullet|¶}e""");
+  }
+
+  @Test
+  void aMarkInsideALinkOrCodeIsNoStyle() {
+    assertThat(markup("*<https://a.test/?i=logs-*|Logs>* _<https://a.test/1x_/e|Notes>_"))
+        .isEqualTo(
+            "{bold=1, link=https://a.test/?i=logs-*|Logs} {italic=1, link=https://a.test/1x_/e|Notes}");
+    assertThat(markup("*Do not `rm logs/*` yet*"))
+        .isEqualTo("{bold=1|Do not }{bold=1, code=1|rm logs/*}{bold=1| yet}");
+    assertThat(markup("Many *.log. Run `rm old-*` now"))
+        .isEqualTo("Many *.log. Run {code=1|rm old-*} now");
+    assertThat(markup("*<s3://logs/*|all>*")).isEqualTo("{bold=1|<s3://logs/*|all>}");
+    assertThat(markup("<!date^1^On {date}^https://a.test|On 1 Jan>"))
+        .isEqualTo("{link=https://a.test|On 1 Jan}");
+  }
+
+  @Test
+  void aBareAddressEndsWhereItsSentenceGoesOn() {
+    for (String path : List.of("", "/Raft_(algorithm)", "/?a[]", "/_/x", "/~a/*/b")) {
+      String url = "https://a.test" + path;
+      String link = "link=%s|%s}".formatted(url, url);
+      assertThat(markup("(see " + url + ").")).isEqualTo("(see {" + link + ").");
+      assertThat(markup("&lt;" + url + "&gt;")).isEqualTo("<{" + link + ">");
+      assertThat(markup("*_" + url + "_*, up")).isEqualTo("{bold=1, italic=1, " + link + ", up");
+    }
+    assertThat(markup("https://a.test/*.*"))
+        .isEqualTo("{link=https://a.test/*.*|https://a.test/*.*}");
+  }
+
+  @Test
+  void aPictureInALinkKeepsBothAddresses() {
+    assertThat(markdown("[![failed](/badge)](/run)"))
+        .isEqualTo("{link=/run|failed} ({link=/badge|/badge})");
+    assertThat(slack("{'blocks':[{'type':'markdown','text':'[![](/badge)](/run)'}]}"))
+        .isEqualTo("{link=/run|/run} ({link=/badge|/badge})");
+    assertThat(markdown("[\n](/run)[](mention:bob@b.test)"))
+        .isEqualTo("{link=/run|/run}¶{mention=bob@b.test|@bob@b.test}");
+  }
+
+  @Test
+  void aListAfterAQuotedOneCountsAnew() {
+    assertThat(List.of(markdown("> 1. a\n\n1. b\n2. c"), markdown("1. a\n\n> 1. b\n> 2. c")))
+        .containsOnly("{first=1, line=number|¶}a{line=number, start=1|¶}b{line=number|¶}c");
+  }
+
+  @Test
+  void aPayloadIsTakenAsScriptsWriteIt() {
+    assertThat(
+            List.of(
+                slack("{'text':'é\n95% &\tb'}"),
+                slack("payload={'text':'é%0A95% &%09b'}"),
+                slack(part("payload", "{'text':'é\r\n95% &\tb'}") + "--=x--\r\n"),
+                slack("{'attachments':{'text':'é\n95% &\tb'}}"),
+                slack("{'attachments':'[{\\'text\\':\\'é\\n95% &\\tb\\'}]'}")))
+        .containsOnly("é¶95% &\tb");
+    assertThat(slack("{'attachments':[{'fields':[{'value':12345678.50},{'value':0.0000001}]}]}"))
+        .isEqualTo("12345678.50¶0.0000001");
+  }
+
+  @Test
+  void whatCannotBeReadIsRefusedWithItsCause() {
+    String whole = part("payload", "{'text':'a'}");
+    for (String form :
+        List.of(
+            "text=a", "payload={'text':'a'}&text=b", whole + part("text", "b") + "--=x--\r\n")) {
+      assertThatThrownBy(() -> slack(form)).hasMessageContaining("payload, and no other");
+    }
+    for (int cut = 0; cut < whole.indexOf('}'); cut++) {
+      String start = whole.substring(0, cut);
+      for (String end : List.of("", "\r\n--=x--\r\n", "\r\n\r\n{}\r\n--=x--\r\n")) {
+        assertThatThrownBy(() -> slack(start + end))
+            .as(start + end)
+            .isInstanceOf(HttpException.class);
+      }
+    }
+    assertThatThrownBy(() -> slack("{'text':'a','blocks':'b'}")).hasMessageContaining("blocks");
+    assertThatThrownBy(() -> slack("{'text':'a','attachments':['b']}"))
+        .hasMessageContaining("attachments");
+    assertThatThrownBy(() -> slack("{'text':'a','attachments':[{'fields':{'Host':'db1'}}]}"))
+        .hasMessageContaining("fields");
+  }
+
+  private static String part(String name, String value) {
+    return "--=x\r\nContent-Disposition: form-data; name='" + name + "'\r\n\r\n" + value + "\r\n";
+  }
+
+  private static String markup(String text) {
+    return slack("{'text':'%s'}".formatted(text));
+  }
+
   private static String markdown(String source) {
     return shown(MarkdownText.parse(source));
   }
