@@ -22,6 +22,7 @@ import org.lattice.document.Copied;
 import org.lattice.document.MessageInfo;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.Span;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Successor;
@@ -131,6 +132,60 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void aDenialIsTheKeysAnswerWhateverChangesInTheOrigin() {
+    Map<String, Role> typo = Map.of("nobody@b.test", Role.EDITOR);
+    assertThat(answer(successor(typo, true).run())).isEqualTo("unknown_account");
+    save(new Op.SetAttribute("title", "Later"));
+    federation.runFor(ofSeconds(5));
+
+    assertThat(answer(successor(typo, true).run())).isEqualTo("unknown_account");
+    assertThat(answer(successor(null, true).run())).isEqualTo("key_reused");
+  }
+
+  @Test
+  void someoneWhoseRemovalIsHeldStaysBehind() {
+    federation.linkDown(A);
+    var _ = write(BOB, "out").apply(PAD, new Change.Plain(List.of(new Op.RemoveParticipant(ANN))));
+    federation.runFor(ofSeconds(1));
+
+    Successor next = successor(null, true);
+    assertThat(answer(next.run())).isEqualTo("ok");
+
+    assertThat(peopleOf(next, BOB)).containsOnlyKeys(ALICE, BOB);
+  }
+
+  @Test
+  void soDoesSomeoneWhoseRemovalARestoreHasYetToRepeat() {
+    var backup = backUp(A);
+    save(new Op.RemoveParticipant(ANN));
+    federation.linkDown(B);
+    federation.domain(A).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(20));
+
+    SimulatedNode node = nodeOf(ALICE);
+    var caller = new Write.Caller(ALICE, federation.account(ALICE).token(), "key", 0, false);
+    var wish = new Successor.Wish(PAD, null, null, null);
+    Successor next = new Successor(node.domain(), node.process(), caller, wish, AT_ONCE);
+    assertThat(answer(next.run())).isEqualTo("ok");
+
+    assertThat(peopleOf(next, ALICE)).containsOnlyKeys(ALICE, BOB);
+  }
+
+  @Test
+  void aKeyOfTheOriginPostsInTheSuccessorToo() {
+    List<Span> text = List.of(new Span("Down", Attributes.NONE));
+    assertThat(await(write(BOB, "status").post(PAD, 0, text)).outcome())
+        .isInstanceOf(Outcome.Saved.class);
+    Successor next = successor(null, true);
+    assertThat(answer(next.run())).isEqualTo("ok");
+
+    Write.Posted posted = await(write(BOB, "status").post(next.id(), 0, text));
+
+    assertThat(posted.outcome()).isInstanceOf(Outcome.Saved.class);
+    assertThat(await(write(BOB, "status").post(next.id(), 0, text))).isEqualTo(posted);
+  }
+
+  @Test
   void onlyTheVerySameRepeatGetsItsAnswerOnceTheCallerIsOutOfTheOrigin() {
     Outcome first = await(successor(null, true).run());
     save(new Op.RemoveParticipant(BOB));
@@ -164,6 +219,10 @@ class SuccessorTest extends CallStory {
 
   private Successor successor(@Nullable Map<String, Role> people, boolean repeatable) {
     return successorFor(new Successor.Wish(PAD, null, null, people), repeatable);
+  }
+
+  private Map<String, Role> peopleOf(Successor made, String reader) {
+    return await(reads(reader).document(made.id(), read -> Map.copyOf(read.participants())));
   }
 
   private Successor successorFor(Successor.Wish wish, boolean repeatable) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
@@ -80,6 +81,15 @@ public final class EndedRoles implements Ledger.Listener {
     return ledger.store().get(Keys.WITHDRAWING.of()) != null;
   }
 
+  /** Visits each address that is yet to be lowered there, and its role. That is null for none. */
+  public static void forEachWaiting(
+      Ledger ledger, String conversation, BiConsumer<String, @Nullable Role> visitor) {
+    for (Row row : rows(ledger, conversation)) {
+      LastRole last = parse(row);
+      visitor.accept(last.getAddress(), Lowerings.role(last));
+    }
+  }
+
   public boolean isDone() {
     return !waiting;
   }
@@ -109,7 +119,7 @@ public final class EndedRoles implements Ledger.Listener {
   /** The rows go last. A leader that takes over halfway finds what is left to do. */
   private void settle(ConversationCopy copy) {
     Conversation document = term.ledger().documents().of(copy);
-    List<Row> rows = rows(copy.id());
+    List<Row> rows = rows(term.ledger(), copy.id());
     List<Row> done = new ArrayList<>();
     List<LastRole> found =
         rows.stream()
@@ -229,10 +239,10 @@ public final class EndedRoles implements Ledger.Listener {
   }
 
   /** By address, and then oldest first. */
-  private List<Row> rows(String conversation) {
+  private static List<Row> rows(Ledger ledger, String conversation) {
     byte[] prefix = Keys.LAST_ROLE.of(conversation);
     List<Row> rows = new ArrayList<>();
-    term.ledger()
+    ledger
         .store()
         .scan(
             prefix,

@@ -7,8 +7,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,15 +25,11 @@ import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.Limits;
-import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Role;
-import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
-import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.SuccessorProto.Instalment;
@@ -46,12 +45,13 @@ import org.lattice.platform.Store;
  * journal/successors.md.
  */
 public final class Successor {
-  private static final String ORIGIN = "origin";
+  static final String ORIGIN = "origin";
 
   private final DomainAccess domain;
   private final Write.Caller caller;
   private final Wish wish;
   private final Aside aside;
+  private final Write creator;
   private final String id;
 
   /** What is left out is as in the origin. */
@@ -81,10 +81,12 @@ public final class Successor {
     this.caller = caller;
     this.wish = wish;
     this.aside = aside;
-    var creator =
-        new Write.Caller(caller.address(), caller.token(), key(0), 0, caller.repeatable());
-    String name =
-        requireNonNullElse(wish.name(), new Write(domain, loop, creator).conversationName());
+    this.creator =
+        new Write(
+            domain,
+            loop,
+            new Write.Caller(caller.address(), caller.token(), key(0), 0, caller.repeatable()));
+    String name = requireNonNullElse(wish.name(), creator.conversationName());
     this.id = domain.settings().domain() + "/" + name;
   }
 
@@ -96,33 +98,40 @@ public final class Successor {
   public CompletableFuture<Outcome> run() {
     return send(instalment(0))
         .thenCompose(
-            earlier -> {
-              if (!earlier.getCreation().isEmpty()) {
-                return resume(earlier);
-              }
-              // Another try may have got in first, from another version.
-              return begin()
-                  .exceptionallyCompose(
-                      failure ->
-                          DeniedException.hasCode(
-                                  Absence.cause(failure), DeniedException.KEY_REUSED)
-                              ? send(instalment(0)).thenCompose(this::resume)
-                              : failedFuture(failure));
-            })
-        .thenApply(last -> new Outcome.Saved(last.getVersion(), last.getHash()));
+            earlier ->
+                earlier.getCreation().isEmpty()
+                    ? creator.keepingDenial(wish.origin(), request(), this::begin)
+                    : resume(earlier));
   }
 
-  private CompletableFuture<Receipt> begin() {
+  /** What tells this call from another with its key. A denial stores its digest. */
+  private Change request() {
+    Hasher hasher = Hashing.sha256().newHasher();
+    Map<String, Role> people = wish.people() == null ? null : new TreeMap<>(wish.people());
+    for (Object part : Arrays.asList(wish.name(), wish.title(), people)) {
+      String text = part == null ? "" : "=" + part;
+      hasher.putInt(text.length()).putUnencodedChars(text);
+    }
+    return new Change.Plain(List.of(new Op.SetAttribute("successor", hasher.hash().toString())));
+  }
+
+  private CompletableFuture<Outcome> begin() {
     return reads()
         .start(
             wish.origin(),
             document ->
                 domain.call(
-                    services -> copy(document.freeze(), present(services.ledger(), document))));
+                    services -> copy(document.freeze(), Remaining.in(services.ledger(), document))))
+        // Another try may have got in first, from another version.
+        .exceptionallyCompose(
+            failure ->
+                DeniedException.hasCode(Absence.cause(failure), DeniedException.KEY_REUSED)
+                    ? send(instalment(0)).thenCompose(this::resume)
+                    : failedFuture(failure));
   }
 
   /** Copies the version that the first try did, for the people whom it found. */
-  private CompletableFuture<Receipt> resume(Receipt earlier) {
+  private CompletableFuture<Outcome> resume(Receipt earlier) {
     if (earlier.getCreation().isEmpty()) {
       throw Submission.keyReused();
     }
@@ -137,21 +146,21 @@ public final class Successor {
     }
     long version =
         source.isEmpty() ? 0 : Long.parseLong(Splitter.on('#').splitToList(source).get(1));
-    return reads()
-        .at(wish.origin(), version, aside)
-        .thenCompose(then -> copy(then, people))
+    return recognise(earlier, version, people)
         .exceptionallyCompose(
             failure ->
                 DeniedException.hasCode(Absence.cause(failure), DeniedException.NOT_FOUND)
-                    ? recognise(earlier, version, people)
+                    ? reads()
+                        .at(wish.origin(), version, aside)
+                        .thenCompose(then -> copy(then, people))
                     : failedFuture(failure));
   }
 
   /**
-   * For a caller who is out of the origin: the first answer, if the very same copy is complete.
-   * Nothing more is copied, since anyone can write the attribute that names the version.
+   * The first answer, if the very same copy is complete, whatever the caller's access and room are
+   * now. It copies nothing, since anyone can write the attribute that names the version.
    */
-  private CompletableFuture<Receipt> recognise(
+  private CompletableFuture<Outcome> recognise(
       Receipt earlier, long version, Map<String, Role> found) {
     return reads()
         .startUnchecked(
@@ -176,7 +185,7 @@ public final class Successor {
         .thenApply(
             last -> {
               require(last.getVersion() > 0);
-              return last;
+              return saved(last);
             });
   }
 
@@ -186,22 +195,11 @@ public final class Successor {
     }
   }
 
-  /** A host that has gone cannot be told who has left here since, or has lost their account. */
-  private static Map<String, Role> present(Ledger ledger, Conversation document) {
-    ConversationCopy copy = ledger.conversation(document.id());
-    Map<String, Role> people = new HashMap<>(document.participants());
-    people.keySet().removeAll(document.absent().keySet());
-    people
-        .keySet()
-        .removeIf(
-            address ->
-                Names.isAt(address, ledger.domain())
-                    && (!ledger.access().lists(copy, address)
-                        || ledger.invitations().standing(address) != Standing.PRESENT));
-    return people;
+  private static Outcome saved(Receipt last) {
+    return new Outcome.Saved(last.getVersion(), last.getHash());
   }
 
-  private CompletableFuture<Receipt> copy(FrozenConversation origin, Map<String, Role> found) {
+  private CompletableFuture<Outcome> copy(FrozenConversation origin, Map<String, Role> found) {
     Map<String, Role> people = requireNonNullElse(wish.people(), found);
     return domain
         .call(services -> completedFuture(services.ledger().store()))
@@ -217,7 +215,8 @@ public final class Successor {
                 last = last.thenCompose(_ -> send(next));
               }
               return last;
-            });
+            })
+        .thenApply(Successor::saved);
   }
 
   /** All are made first, so that what cannot be copied is refused before anything is written. */

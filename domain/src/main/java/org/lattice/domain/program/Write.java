@@ -22,6 +22,7 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
+import org.lattice.document.Span;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
@@ -45,6 +46,9 @@ import org.lattice.platform.Loop;
 public final class Write {
   private static final int NAME_LENGTH = 24;
 
+  /** A sibling of release 0.4.0 knows only one id for a key's message. */
+  private static final int FORMAT_WITH_SUCCESSORS_IDS = 5;
+
   private final DomainAccess domain;
   private final Loop loop;
   private final Caller caller;
@@ -63,6 +67,8 @@ public final class Write {
       this(address, token, key, waitMillis, true);
     }
   }
+
+  public record Posted(long message, Outcome outcome) {}
 
   /** An answer that no later history can change. */
   private static final class Settled extends RuntimeException {
@@ -123,6 +129,66 @@ public final class Write {
                     () ->
                         checkReply(conversation, ops)
                             .thenCompose(_ -> applyChecked(conversation, asked))));
+  }
+
+  /**
+   * Adds a message. A successor may have a copy of the one that this key added to its origin, so
+   * there it gets another id than {@link #messageId}.
+   */
+  public CompletableFuture<Posted> post(String conversation, long parent, List<Span> spans) {
+    return withDocument(
+            conversation, (services, document) -> completedFuture(messageIds(services, document)))
+        .thenCompose(ids -> post(conversation, parent, spans, ids));
+  }
+
+  private CompletableFuture<Posted> post(
+      String conversation, long parent, List<Span> spans, List<Long> ids) {
+    return apply(conversation, new Change.Plain(Change.post(ids.getFirst(), parent, spans)))
+        .thenApply(outcome -> new Posted(ids.getFirst(), outcome))
+        .exceptionallyCompose(
+            failure ->
+                ids.size() > 1
+                        && DeniedException.hasCode(
+                            Absence.cause(failure), DeniedException.KEY_REUSED)
+                    ? post(conversation, parent, spans, List.of(ids.getLast()))
+                    : failedFuture(failure));
+  }
+
+  /** That of a new write, and then the one that its first try may have had instead. */
+  private List<Long> messageIds(Services services, Conversation document) {
+    long apart = id("message in " + document.id());
+    if (isSaved(document)) {
+      return List.of(document.message(apart) == null ? messageId() : apart);
+    }
+    return services.ledger().format() >= FORMAT_WITH_SUCCESSORS_IDS
+            && document.attributes().containsKey(Successor.ORIGIN)
+        ? List.of(apart, messageId())
+        : List.of(messageId());
+  }
+
+  /**
+   * For a call about a conversation that writes elsewhere. Its denial is its key's answer for good,
+   * unless it only lacks room.
+   */
+  CompletableFuture<Outcome> keepingDenial(
+      String conversation, Change request, Supplier<CompletableFuture<Outcome>> attempt) {
+    Supplier<CompletableFuture<Outcome>> unlessDenied =
+        () ->
+            withDocument(
+                    conversation,
+                    (services, document) -> {
+                      checkDenial(services, document, request);
+                      return completedFuture(true);
+                    })
+                .thenCompose(_ -> attempt.get())
+                .exceptionallyCompose(
+                    failure ->
+                        failedFuture(
+                            Absence.cause(failure) instanceof DeniedException denied
+                                    && denied.code().equals(DeniedException.OVER_QUOTA)
+                                ? new Settled(denied)
+                                : failure));
+    return decide(conversation, request, unlessDenied);
   }
 
   private Change unlikeCreation(String conversation, Change change) {

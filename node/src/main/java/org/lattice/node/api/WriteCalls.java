@@ -218,9 +218,8 @@ final class WriteCalls {
     Write write = write(call);
     long parent = requireNonNullElse(body.parent(), 0L);
     return spans(call, body)
-        .thenApply(spans -> Change.post(write.messageId(), parent, spans))
-        .thenCompose(ops -> write.apply(conversation, new Change.Plain(ops)))
-        .thenApply(outcome -> answer(201, conversation, write.messageId(), outcome));
+        .thenCompose(spans -> write.post(conversation, parent, spans))
+        .thenApply(posted -> answer(201, conversation, posted.message(), posted.outcome()));
   }
 
   /** Slack's clients take anything but a plain "ok" for a failure. */
@@ -228,8 +227,8 @@ final class WriteCalls {
     String conversation = call.conversation();
     Write write = write(call);
     return parse(call, () -> SlackPayload.parse(call.request().text()))
-        .thenApply(spans -> Change.post(write.messageId(), 0, spans))
-        .thenCompose(ops -> write.apply(conversation, new Change.Plain(ops)))
+        .thenCompose(spans -> write.post(conversation, 0, spans))
+        .thenApply(Write.Posted::outcome)
         .thenApply(
             outcome ->
                 outcome instanceof Outcome.Refused

@@ -1,0 +1,71 @@
+package org.lattice.domain.program;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.document.Standing;
+import org.lattice.document.WriterId;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.host.Lowerings;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Ledger;
+
+/** A conversation's people, less the access that this domain knows to be ending. */
+final class Remaining {
+  private final Map<String, Role> people;
+
+  private Remaining(Conversation document) {
+    this.people = new HashMap<>(document.participants());
+  }
+
+  static Map<String, Role> in(Ledger ledger, Conversation document) {
+    ConversationCopy copy = ledger.conversation(document.id());
+    if (copy.hosted() && EndedRoles.areBeingLogged(ledger)) {
+      throw new UnavailableException("the server is finding out whose access a restore gave back");
+    }
+    Remaining left = new Remaining(document);
+    left.people.keySet().removeAll(document.absent().keySet());
+    left.people
+        .keySet()
+        .removeIf(
+            address ->
+                Names.isAt(address, ledger.domain())
+                    && (!ledger.access().lists(copy, address)
+                        || ledger.invitations().standing(address) != Standing.PRESENT));
+    EndedRoles.forEachWaiting(ledger, copy.id(), left::lower);
+    for (WriterId writer : copy.outbox().writers()) {
+      for (Delta held : copy.outbox().after(writer, 0)) {
+        left.heed(document, held);
+      }
+    }
+    return left.people;
+  }
+
+  private void heed(Conversation document, Delta held) {
+    Role actor = document.role(held.writer().author());
+    for (Op op : held.ops()) {
+      if (op instanceof Op.RemoveParticipant(String address)
+          && mayLower(actor, document.role(address))) {
+        lower(address, null);
+      } else if (op instanceof Op.SetParticipant(String address, Role role)
+          && mayLower(actor, document.role(address))) {
+        lower(address, role);
+      }
+    }
+  }
+
+  private static boolean mayLower(@Nullable Role actor, @Nullable Role role) {
+    return actor == Role.OWNER || (actor == Role.EDITOR && role != Role.OWNER);
+  }
+
+  private void lower(String address, @Nullable Role role) {
+    people.computeIfPresent(
+        address, (_, old) -> Lowerings.rank(role) < Lowerings.rank(old) ? role : old);
+  }
+}
