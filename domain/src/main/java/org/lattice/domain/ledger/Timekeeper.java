@@ -29,6 +29,7 @@ public final class Timekeeper {
   private static final int MOST_STARTS = 1024;
 
   private final Loop loop;
+  private final String domain;
   private final KeyClock keyClock;
   private final ClockWatch watch;
   private final Rounds rounds;
@@ -47,6 +48,7 @@ public final class Timekeeper {
 
   public Timekeeper(Loop loop, Ledger ledger, Rounds rounds) {
     this.loop = loop;
+    this.domain = ledger.domain();
     this.keyClock = ledger.keyClock();
     this.watch = new ClockWatch(loop, ledger, rounds);
     this.rounds = rounds;
@@ -117,7 +119,8 @@ public final class Timekeeper {
   /** Of a host's entry, on any thread. Call {@link #reserve} between this and logging it. */
   public long recency(String host, long timeMillis) {
     long now = now();
-    Long offset = offsets.get(host);
+    // Our own entries come this way after a restore.
+    Long offset = host.equals(domain) ? Long.valueOf(now - loop.wallMillis()) : offsets.get(host);
     if (offset == null) {
       return now;
     }
