@@ -29,7 +29,10 @@ class CrowdedSearchTest extends Story {
     startPad(BOB, BEA);
     User alice = federation.user(ALICE);
     for (int i = 0; i < 400; i++) {
-      alice.create("n" + i, "word" + i + ".", List.of(BOB)).close();
+      var open = alice.create("n" + i, "word" + i, List.of(BOB));
+      User.type(open, "."); // Typing is stored late, so the loop must search it.
+      awaitSaved(open);
+      open.close();
       federation.runFor(ofMillis(5));
     }
     converge();

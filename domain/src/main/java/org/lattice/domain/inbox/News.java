@@ -20,7 +20,9 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Access;
+import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Declining;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -163,10 +165,11 @@ public final class News implements Ledger.Listener {
       copy.news = found;
       note(found);
     }
-    if (segment.endsAtRemoval()) {
+    if (segment.endsAtRemoval() && !Declining.is(segment.versions().getLast().entry().delta())) {
       for (Op op : segment.versions().getLast().entry().ops()) {
-        if (op instanceof Op.RemoveParticipant removal) {
-          noteUnlessBarred(copy, removal.address());
+        if (op instanceof Op.RemoveParticipant removal
+            && access.wasInvited(copy, removal.address())) {
+          note(copy.id(), removal.address());
         }
       }
     }
@@ -181,7 +184,7 @@ public final class News implements Ledger.Listener {
   /** The author's other devices show what is held, and a departure takes it off their lists. */
   @Override
   public void held(ConversationCopy copy, WriterId writer) {
-    note(copy.id(), writer.author());
+    noteUnlessBarred(copy, writer.author());
   }
 
   /** The host's refusal of a departure brings the conversation back. */
@@ -199,7 +202,7 @@ public final class News implements Ledger.Listener {
     Invitations.forEachArrived(
         command,
         (address, conversation) -> {
-          if (!ledger.invitations().predatesAccount(address, conversation)) {
+          if (mayKnowOf(address, conversation)) {
             note(conversation, address);
           }
         });
@@ -210,6 +213,11 @@ public final class News implements Ledger.Listener {
         note(Keys.name(key, Keys.READ.of(address).length), address);
       }
     }
+  }
+
+  private boolean mayKnowOf(String address, String conversation) {
+    return !ledger.invitations().predatesAccount(address, conversation)
+        && Blocks.declinedAt(ledger.store(), conversation, address) == 0;
   }
 
   private void noteUnlessBarred(ConversationCopy copy, String address) {
@@ -376,7 +384,7 @@ public final class News implements Ledger.Listener {
           address,
           page.stream()
               .map(key -> Keys.name(key, prefix.length))
-              .filter(conversation -> !ledger.invitations().predatesAccount(address, conversation))
+              .filter(conversation -> mayKnowOf(address, conversation))
               .toList());
       if (page.size() == PER_STEP) {
         unlisted.put(address, Keys.next(page.getLast()));

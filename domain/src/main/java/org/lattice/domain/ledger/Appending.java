@@ -94,11 +94,12 @@ final class Appending {
       copy.exactFromMillis = roundMillis;
     }
     effects.noteRecency(append.getRecency());
-    effects.extend(segment);
+    effects.extend(segment, false);
     if (effects.format >= 3 && !segment.outline().messagesOnly()) {
-      ledger.invitations().recall(ledger.domain(), copy, segment, effects.index);
+      ledger.invitations().recall(ledger.domain(), copy, segment, effects.format, effects.index);
       if (effects.format >= 4) {
-        ledger.invitations().awaitRest(copy, segment, effects.index);
+        long latestMillis = effects.format >= 5 ? roundMillis : Long.MAX_VALUE;
+        ledger.invitations().awaitRest(copy, segment, effects.index, latestMillis);
       }
     }
     if (!append.getOthersOnly()) {

@@ -13,7 +13,7 @@ import org.lattice.protocol.proto.FederationProto;
 
 /**
  * One log entry's commands for one conversation. The outcome depends on nothing but its copy, those
- * commands and the accounts as of that entry, so every node reaches the same one, whenever it last
+ * commands and the rows as of that entry, so every node reaches the same one, whenever it last
  * flushed. The commands that change no history are decided here.
  */
 final class Application {

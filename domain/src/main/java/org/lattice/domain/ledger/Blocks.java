@@ -25,7 +25,7 @@ public final class Blocks {
     return row == null ? 0 : Longs.fromByteArray(row);
   }
 
-  /** A log entry that is applied again after a crash may find later rows, so its time counts. */
+  /** By the blocks that were made up to that time, which only entries of format 4 go by. */
   static boolean bars(Store store, String address, String inviter, long entryMillis) {
     return !inviter.equals(address)
         && Stream.of(inviter, Names.domainOf(inviter))

@@ -374,7 +374,7 @@ public final class ConversationCache {
   }
 
   /** In one write, since much of a write's cost is fixed. */
-  private void flush(List<ConversationCopy> due) {
+  void flush(List<ConversationCopy> due) {
     Store.Batch batch = new Store.Batch();
     boolean[] busy = new boolean[due.size()];
     for (int i = 0; i < busy.length; i++) {

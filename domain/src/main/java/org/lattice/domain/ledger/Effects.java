@@ -27,6 +27,7 @@ final class Effects {
 
   private final long entryMillis;
   private boolean hasDeclined;
+  private boolean hasRemoved;
 
   Effects(Ledger ledger, ConversationCopy copy, long index, Round round) {
     this.ledger = ledger;
@@ -49,6 +50,7 @@ final class Effects {
   }
 
   void keep(Delta delta, FederationProto.Refusal refusal, long timeMillis) {
+    touch();
     if (format < 3) {
       ledger.refusals().keepText(copy, delta, refusal.getReason(), timeMillis);
     } else {
@@ -60,7 +62,8 @@ final class Effects {
     copy.recency = Math.max(copy.recency, recency);
   }
 
-  void extend(Segment segment) {
+  /** {@code orderedNow} is false for history that came from another domain. */
+  void extend(Segment segment, boolean orderedNow) {
     touch();
     if (format >= 3 || copy.hosted()) {
       // Earlier releases gave out a followed version's bare number, even after a restore.
@@ -69,7 +72,7 @@ final class Effects {
     ledger.cache().append(copy, segment);
     copy.changedIndex = index;
     if (!segment.outline().messagesOnly()) {
-      updateLocals(segment);
+      updateLocals(segment, orderedNow);
     }
     if (format >= 4 && segment.outline().mentions()) {
       MentionRows.note(ledger.store(), copy, segment, index);
@@ -78,7 +81,7 @@ final class Effects {
     announce(listener -> listener.appended(copy, segment));
   }
 
-  private void updateLocals(Segment segment) {
+  private void updateLocals(Segment segment, boolean orderedNow) {
     Set<String> locals = null;
     Store.Batch rows = new Store.Batch();
     boolean reviews = false;
@@ -88,10 +91,12 @@ final class Effects {
           locals = locals != null ? locals : new TreeSet<>(copy.locals);
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
-            judgeInviter(rows, version, set.address(), locals.contains(set.address()));
-            if (locals.add(set.address())
-                && format >= 4
-                && ledger.invitations().wasInvited(set.address(), copy.id())) {
+            if (isUnwanted(version, set.address(), orderedNow)) {
+              decline(rows, version, set.address(), locals.contains(set.address()));
+            } else {
+              forgetDecline(rows, set.address());
+            }
+            if (locals.add(set.address()) && format >= 4 && wasInvitedBefore(set.address())) {
               rows.put(
                   Keys.ADDED_AGAIN.of(set.address(), copy.id()),
                   Longs.toByteArray(version.number()));
@@ -101,6 +106,10 @@ final class Effects {
         } else if (op instanceof Op.RemoveParticipant remove && copy.isLocal(remove.address())) {
           locals = locals != null ? locals : new TreeSet<>(copy.locals);
           locals.remove(remove.address());
+          hasRemoved = true;
+          if (format >= 5 && wasNeverShown(remove.address())) {
+            rows.delete(Keys.INBOX.of(remove.address(), copy.id()));
+          }
           forgetDecline(rows, remove.address());
         } else if (op instanceof Op.SetParticipant set && isUndeliverable(set.address())) {
           Invitations.review(rows, set.address(), copy.id(), index);
@@ -111,6 +120,10 @@ final class Effects {
           reviews = true;
         } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
+        }
+        if (format >= 5 && rows.size() > 0) {
+          ledger.store().write(rows); // The next operation goes by them.
+          rows = new Store.Batch();
         }
       }
     }
@@ -124,11 +137,39 @@ final class Effects {
     }
   }
 
+  /** A store that release 0.4.0 left may have this entry's row, or a later one's, already. */
+  private boolean wasInvitedBefore(String address) {
+    return ledger
+        .invitations()
+        .wasInvitedBefore(address, copy.id(), hasRemoved ? index + 1 : index);
+  }
+
+  private boolean wasNeverShown(String address) {
+    return ledger.invitations().isDeclined(address, copy.id())
+        && MentionRows.addedAgain(ledger.store(), address, copy.id()) == 0;
+  }
+
+  private boolean isUnwanted(Version version, String address, boolean orderedNow) {
+    String inviter = version.writer().author();
+    return format < 5
+        ? Blocks.bars(ledger.store(), address, inviter, entryMillis)
+        : Blocks.bars(ledger.store(), address, inviter, Long.MAX_VALUE)
+            && (orderedNow || !isFromBeforeRestore(version));
+  }
+
+  /** It may have been accepted under blocks that the restore has lost. */
+  private boolean isFromBeforeRestore(Version version) {
+    return copy.hosted()
+        || (Restores.lieBetween(0, index)
+            && version.entry().timeMillis() < ledger.invitations().beganMillis());
+  }
+
   /** A change of role by someone who is blocked neither declines nor undoes that. */
-  private void judgeInviter(Store.Batch rows, Version version, String address, boolean wasIn) {
-    if (!Blocks.bars(ledger.store(), address, version.writer().author(), entryMillis)) {
-      forgetDecline(rows, address);
-    } else if (!wasIn || ledger.invitations().predatesAccount(address, copy.id())) {
+  private void decline(Store.Batch rows, Version version, String address, boolean wasIn) {
+    if (!wasIn
+        || ledger.invitations().predatesAccount(address, copy.id())
+        // The host may refuse a departure that is based on an earlier version.
+        || (format >= 5 && ledger.invitations().isDeclined(address, copy.id()))) {
       rows.put(Keys.DECLINED.of(copy.id(), address), Longs.toByteArray(version.number()));
       Invitations.review(rows, address, copy.id(), index);
       copy.unbarred.remove(address);

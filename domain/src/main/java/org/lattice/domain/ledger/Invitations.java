@@ -21,9 +21,9 @@ import org.lattice.protocol.Version;
  * Where in the log each of this domain's accounts was created and each of its addresses invited. An
  * invitation counts only for an account that came before it.
  *
- * <p>These rows are written at once, so after a restart they may be ahead of the log. Comparing
- * indexes gives the same answer all the same. Rows from release 0.1.0 have no index, and count as
- * 0.
+ * <p>In a store that release 0.4.0 or an earlier one left, these rows may be ahead of the log.
+ * Comparing indexes gives the same answer all the same. Rows from release 0.1.0 have no index, and
+ * count as 0.
  */
 public final class Invitations {
   private static final byte CREATED = Keys.CREATED.of()[0];
@@ -98,6 +98,11 @@ public final class Invitations {
     return store.get(Keys.INBOX.of(address, conversation)) != null;
   }
 
+  boolean wasInvitedBefore(String address, String conversation, long index) {
+    byte[] row = store.get(Keys.INBOX.of(address, conversation));
+    return row != null && index(row) < index;
+  }
+
   boolean existedBefore(String address, long index) {
     return account(address) != null && createdIndex(address) < index;
   }
@@ -116,13 +121,15 @@ public final class Invitations {
    * this server stated before the restore shows which of them met no account. For an account that
    * the backup has, the rows know better.
    */
-  void recall(String domain, ConversationCopy copy, Segment segment, long index) {
+  void recall(String domain, ConversationCopy copy, Segment segment, int format, long index) {
+    // What a restored domain has stated since is in its outbox, so it needs no host's clock.
+    boolean byOutbox = format >= 5 && Restores.lieBetween(0, index);
     Map<String, Long> places = new HashMap<>();
     for (Version version : segment.versions()) {
       Delta delta = version.entry().delta();
       boolean forgotten =
           delta.writer().author().equals(Names.serverOf(domain))
-              && version.entry().timeMillis() < beganMillis()
+              && (byOutbox || version.entry().timeMillis() < beganMillis())
               && copy.outbox.find(delta.writer(), delta.number()) == null;
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set) {
@@ -149,9 +156,10 @@ public final class Invitations {
 
   /**
    * The statement that bars an address may come back long after its invitation. So one from before
-   * a restore counts, for an account that was added since, only once the copy is current.
+   * a restore counts, for an account that was added since, only once the copy is current. So does
+   * one that is dated after {@code latestMillis}, since its host's clock was wrong.
    */
-  void awaitRest(ConversationCopy copy, Segment segment, long index) {
+  void awaitRest(ConversationCopy copy, Segment segment, long index, long latestMillis) {
     if (copy.hosted() || !Restores.lieBetween(0, index)) {
       return;
     }
@@ -162,7 +170,8 @@ public final class Invitations {
             && copy.isLocal(address)
             && existedBefore(address, index)
             && !isFromBackup(address, index)) {
-          if (version.entry().timeMillis() < beganMillis()) {
+          long millis = version.entry().timeMillis();
+          if (millis < beganMillis() || millis > latestMillis) {
             batch.put(Keys.AWAITED.of(copy.id(), address), Keys.NOTHING);
             review(batch, address, copy.id(), index);
             copy.unbarred.remove(address);

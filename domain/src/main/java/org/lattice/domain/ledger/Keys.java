@@ -39,6 +39,8 @@ public enum Keys {
   ACCOUNT_CHANGE('7', Owner.ROOT),
   /** No parts: the root's log index of the last {@link #ACCOUNT_CHANGE} that this shard has. */
   ACCOUNTS_THROUGH('6', Owner.EACH),
+  /** No parts: the last log entry whose Rows the store has had. */
+  ROWS_THROUGH('4', Owner.EACH),
   /** No parts: MarkList. */
   MARKS('8', Owner.EACH),
   /** No parts: Holding. */

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -39,8 +40,14 @@ import org.lattice.trust.Keyring;
  * listener hears of is on two disks and may be shown, pushed or acknowledged.
  */
 public final class Ledger {
+  /**
+   * Release 0.4.0 writes logged rows again, so nothing can say how far they are while it may run.
+   */
+  private static final int FORMAT_WITH_ROWS_THROUGH = 5;
+
   private final String domain;
   private final int shard;
+  private final EntryStore entryStore;
   private final HeldRows store;
   private final Worker aside;
   private final KeyClock keyClock;
@@ -74,6 +81,7 @@ public final class Ledger {
   private long outboxBytes;
   private long appliedIndex;
   private long unheardIndex;
+  private long rowsThrough;
   private long entries;
   private long countedChecks;
 
@@ -131,7 +139,8 @@ public final class Ledger {
       @Nullable Signatures borrowed) {
     this.domain = settings.domain();
     this.shard = settings.shard();
-    this.store = new HeldRows(whole, domain, shard);
+    this.entryStore = new EntryStore(whole);
+    this.store = new HeldRows(entryStore, domain, shard);
     this.aside = loop.guard(aside);
     this.trust = keyring;
     this.signatureChecks =
@@ -163,6 +172,8 @@ public final class Ledger {
     appliedIndex = index;
     unheardIndex = index;
     format = SettledMark.format(store);
+    byte[] through = store.get(Keys.ROWS_THROUGH.of());
+    rowsThrough = through == null ? 0 : Longs.fromByteArray(through);
     packer.formatIs(format);
     store.open(aside);
     cache.restores().open();
@@ -184,15 +195,34 @@ public final class Ledger {
       packer.formatIs(format);
     }
     listeners.forEach(listener -> listener.applying(round));
+    List<ConversationCopy> copies = new ArrayList<>(round.getCommandsCount());
+    Split split = entryStore.<@Nullable Split>atomically(() -> decide(index, round, copies));
+    appliedIndex = index;
+    for (Consumer<Listener> event : events) {
+      for (int i = 0; i < listeners.size(); i++) {
+        event.accept(listeners.get(i));
+      }
+    }
+    events.clear();
+    cache.applied(index, copies);
+    countSignatureChecks();
+    return split;
+  }
+
+  /**
+   * Adds the copies that the entry has commands for. One whose commands used a shared row is stored
+   * with the entry's rows, so that those commands are never applied again.
+   */
+  private @Nullable Split decide(long index, Round round, List<ConversationCopy> copies) {
     List<Command> commands = round.getCommandsList();
     @Nullable ConversationCopy[] named = copies(commands);
-    List<ConversationCopy> copies = new ArrayList<>(named.length);
+    Set<ConversationCopy> unrepeatable = new LinkedHashSet<>();
     Split split = null;
     for (int i = 0; i < named.length; i++) {
       Command command = commands.get(i);
       ConversationCopy copy = named[i];
       if (command.hasRows()) {
-        if (!write(command.getRows().getRowsList(), index, i)) {
+        if (!write(command.getRows().getRowsList(), round.getFormat(), index, i)) {
           continue;
         }
       } else if (command.hasSplit()) {
@@ -204,7 +234,11 @@ public final class Ledger {
           copy.application = new Application(this, copy, index, round);
           copies.add(copy);
         }
+        long uses = entryStore.sharedUses();
         copy.application.apply(command);
+        if (entryStore.sharedUses() != uses) {
+          unrepeatable.add(copy);
+        }
       } else {
         unheardIndex = index;
       }
@@ -215,19 +249,18 @@ public final class Ledger {
     for (ConversationCopy copy : copies) {
       Application application = requireNonNull(copy.application);
       copy.application = null;
+      long uses = entryStore.sharedUses();
       application.finish();
+      if (entryStore.sharedUses() != uses) {
+        unrepeatable.add(copy);
+      }
       entries += copy.version - application.startVersion();
       countOutbox(copy);
     }
-    appliedIndex = index;
-    for (Consumer<Listener> event : events) {
-      for (int i = 0; i < listeners.size(); i++) {
-        event.accept(listeners.get(i));
-      }
+    unrepeatable.removeIf(copy -> !copy.dirty());
+    if (!unrepeatable.isEmpty()) {
+      cache.flush(List.copyOf(unrepeatable));
     }
-    events.clear();
-    cache.applied(index, copies);
-    countSignatureChecks();
     return split;
   }
 
@@ -471,8 +504,11 @@ public final class Ledger {
     return copies;
   }
 
-  /** Returns whether all of them are this shard's. Those that are, are written in any case. */
-  private boolean write(List<Row> rows, long index, int place) {
+  /**
+   * Returns whether all of them are this shard's. Those that are, are written in any case, unless
+   * the store has had them: they would then undo what later commands did.
+   */
+  private boolean write(List<Row> rows, int entryFormat, long index, int place) {
     Store.Batch batch = new Store.Batch();
     for (Row row : rows) {
       byte[] key = row.getKey().toByteArray();
@@ -491,6 +527,12 @@ public final class Ledger {
       cache.restores().written(row);
     }
     boolean all = batch.size() == rows.size();
+    if (index <= rowsThrough) {
+      return all;
+    }
+    if (entryFormat >= FORMAT_WITH_ROWS_THROUGH) {
+      batch.put(Keys.ROWS_THROUGH.of(), Longs.toByteArray(index));
+    }
     if (shard == ShardMap.ROOT && !store.isWhole()) {
       AccountFeed.add(rows, index, place, batch);
     }

@@ -62,6 +62,11 @@ final class Ordering {
           checkDomains(document, delta);
           checkRoleChanges(document, delta);
         }
+        if (effects.format >= 5
+            && Declining.is(delta)
+            && document.role(delta.writer().author()) != null) {
+          Declining.check(ledger.histories(), copy, ordered, delta);
+        }
         entry = orderWithinMemory(document, delta, order);
       }
     } catch (Refusal refusal) {
@@ -181,7 +186,7 @@ final class Ordering {
 
   void closeSegment() {
     if (!ordered.isEmpty()) {
-      effects.extend(new Segment(copy.id(), copy.hash(), ordered, null));
+      effects.extend(new Segment(copy.id(), copy.hash(), ordered, null), true);
       ordered = new ArrayList<>(0);
       orderedBytes = 0;
     }

@@ -11,12 +11,7 @@ import org.lattice.domain.proto.LedgerProto.KeptRow;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
-/**
- * Hosts' refusals, and the refused text of this domain's users.
- *
- * <p>These rows are written at once, so after a restart they may be ahead of the log. That is
- * harmless: a refusal covers only deltas that no earlier command could have applied.
- */
+/** Hosts' refusals, and the refused text of this domain's users. */
 public final class Refusals {
   private final Store store;
 

@@ -1,20 +1,16 @@
 package org.lattice.domain.restore;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Overlay;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
@@ -33,12 +29,10 @@ import org.slf4j.LoggerFactory;
 final class Replayed implements Store {
   private static final Logger LOG = LoggerFactory.getLogger(Replayed.class);
 
-  private final Store old;
-  private final NavigableMap<byte[], Optional<byte[]>> written =
-      new TreeMap<>(Arrays::compareUnsigned);
+  private final Store rows;
 
   Replayed(Store old) {
-    this.old = old;
+    this.rows = new Overlay(old);
   }
 
   /** Says whether every entry could be applied. One of them may be the reason for the restore. */
@@ -82,34 +76,16 @@ final class Replayed implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    Optional<byte[]> value = written.get(key);
-    return value == null ? old.get(key) : value.orElse(null);
+    return rows.get(key);
   }
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
-    byte[] start = from;
-    boolean[] more = {true};
-    Visitor noting = (key, value) -> more[0] = visitor.visit(key, value);
-    for (byte[] key = written.ceilingKey(from);
-        more[0] && key != null && Arrays.compareUnsigned(key, to) < 0;
-        key = written.higherKey(key)) {
-      old.scan(start, key, noting);
-      byte[] value = get(key);
-      if (more[0] && value != null) {
-        noting.visit(key, value);
-      }
-      start = Keys.next(key);
-    }
-    if (more[0]) {
-      old.scan(start, to, visitor);
-    }
+    rows.scan(from, to, visitor);
   }
 
   @Override
   public void write(Batch batch) {
-    for (int i = 0; i < batch.size(); i++) {
-      written.put(batch.key(i), Optional.ofNullable(batch.value(i)));
-    }
+    rows.write(batch);
   }
 }

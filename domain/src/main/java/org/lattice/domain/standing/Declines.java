@@ -1,15 +1,11 @@
 package org.lattice.domain.standing;
 
-import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.Consumer;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
-import org.lattice.document.Limits;
-import org.lattice.document.Op;
-import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Declining;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -26,26 +22,15 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
       return false;
     }
     Conversation document = ledger.documents().of(copy);
-    ByteString hash = ledger.histories().hashAt(copy, version);
-    // Every try, by any leader, is the same delta.
-    var writer =
-        new WriterId(
-            address, Math.max(1, hash.asReadOnlyByteBuffer().getLong() & Limits.MAX_INTEGER));
-    if (Reviews.isTaken(ledger, copy, writer)) {
+    Delta departure = Declining.of(address, version, ledger.histories().hashAt(copy, version));
+    if (Reviews.isTaken(ledger, copy, departure.writer())) {
       return false;
     }
     if (document.lastVersionsOf(address, 1).stream().anyMatch(own -> own > version)) {
       // They went on to write in it, so a restore has brought back a block that they had lifted.
       leader.accept(Stored.write(Stored.delete(Keys.DECLINED.of(copy.id(), address))));
     } else if (copy.hosted() || current.isCurrent(copy, address)) {
-      submit.accept(
-          Delta.of(
-              writer,
-              1,
-              version,
-              hash,
-              ByteString.EMPTY,
-              List.of(new Op.RemoveParticipant(address))));
+      submit.accept(departure);
     }
     return true;
   }

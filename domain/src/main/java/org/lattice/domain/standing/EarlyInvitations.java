@@ -38,9 +38,10 @@ final class EarlyInvitations {
     }
     for (Version version : ledger.histories().after(copy, read).versionsAfter(read)) {
       read = version.number();
-      passed = version.entry().timeMillis() >= beganMillis;
-      if (passed) {
-        break;
+      if (version.entry().timeMillis() >= beganMillis) {
+        // The host's clock may have been fast just then. Only a restore is worth reading on for.
+        passed = !ledger.cache().restores().any();
+        continue;
       }
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && sought.contains(set.address())) {

@@ -39,6 +39,7 @@ class HeldRowsTest {
       Set.of(
           Keys.BLOCKED,
           Keys.ACCOUNTS_THROUGH,
+          Keys.ROWS_THROUGH,
           Keys.MARKS,
           Keys.HOLDING,
           Keys.MUSTERED,

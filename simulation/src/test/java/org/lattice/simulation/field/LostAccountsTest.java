@@ -134,6 +134,40 @@ class LostAccountsTest {
   }
 
   @Test
+  void anEarlierEntryWithAFastClockDeposesNoLostOwner() {
+    ByteString backup = backUp();
+    moveHostsClock(1);
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    moveHostsClock(-1);
+    addBob();
+    alice.edit(edit -> edit.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
+    federation.runFor(ofSeconds(10));
+
+    owners.restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(absent()).isEmpty();
+  }
+
+  @Test
+  void aStatementThatAFastClockDatedStillBars() {
+    ByteString backup = backUp();
+    moveHostsClock(1);
+    OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of());
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    federation.await("it is stated", () -> absent().get(BOB) == Standing.UNKNOWN);
+    moveHostsClock(-1);
+
+    federation.linkDown("a.test");
+    owners.restore(backup, 3);
+    addBob();
+    federation.heal("a.test");
+    federation.runFor(ofMinutes(1));
+
+    assertThat(bobIsBarred()).isTrue();
+  }
+
+  @Test
   void aLostEditorIsStillFound() {
     ByteString backup = backUp();
     federation.user(ALICE).create("pad", ">", List.of(BOB));
@@ -269,6 +303,10 @@ class LostAccountsTest {
       type(alice, random.ints(20_000, 'a', 'z').mapToObj(Character::toString).collect(joining()));
       federation.await("it is saved", () -> alice.saveState() == SaveState.SAVED);
     }
+  }
+
+  private void moveHostsClock(int hours) {
+    federation.domain("a.test").nodes().forEach(node -> node.moveClock(hours * 3_600_000L));
   }
 
   private Ledger ledger() {

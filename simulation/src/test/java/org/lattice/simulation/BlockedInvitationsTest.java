@@ -1,0 +1,94 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.domain.admin.BlockList;
+import org.lattice.domain.ledger.Access;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.program.Change;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
+
+/** Bob blocks Ann, who starts a conversation with him and Alice. */
+class BlockedInvitationsTest extends CallStory {
+  private static final String SPAM = "a.test/spam";
+  private static final Op INVITATION = new Op.SetParticipant(BOB, Role.READER);
+
+  @Test
+  void aBlockHoldsAtOnceWhateverClockDatedIt() {
+    block(Long.MAX_VALUE / 2);
+    invite();
+    federation.runFor(ofSeconds(15));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(copy().locals()).isEmpty();
+  }
+
+  @Test
+  void hisInboxIsToldNothingOfIt() {
+    block(0);
+    RawClient bob = new RawClient(federation, BOB, nodeOf(BOB));
+    bob.request(ClientMessage.newBuilder().setWatchInbox(true));
+    invite();
+    save(new Op.SetAttribute("title", "News"));
+    federation.runFor(ofSeconds(8));
+
+    assertThat(copy().version()).as("he has left").isEqualTo(2);
+    assertThat(bob.received(_ -> true).toString()).contains(PAD).doesNotContain(SPAM);
+  }
+
+  @Test
+  void hisDepartureGivesWayToAFriendsInvitation() {
+    block(0);
+    setRelay(500, 100);
+    invite();
+    federation.await("he is leaving", () -> Access.isLeaving(copy(), BOB));
+
+    var friends = write(ALICE, "friend").apply(SPAM, new Change.Plain(List.of(INVITATION)));
+    assertThat(answer(friends)).isEqualTo("ok");
+    federation.runFor(ofSeconds(15));
+
+    assertThat(bobReads()).isEqualTo("ok");
+  }
+
+  @Test
+  void aBlockThatARestoreBringsBackStopsOnlyNewInvitations() {
+    block(0);
+    ByteString backup = backUp(B);
+    var _ = federation.domain(B).call(domain -> new BlockList(domain, BOB).remove(ANN));
+    invite();
+    federation.runFor(ofSeconds(5));
+
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+    assertThat(bobReads()).isEqualTo("ok");
+
+    assertThat(answer(write(ANN, "more").create(A + "/more", List.of(INVITATION)))).isEqualTo("ok");
+    federation.runFor(ofSeconds(15));
+    assertThat(answer(reads(BOB).document(A + "/more", _ -> true))).isEqualTo("not_found");
+  }
+
+  private void block(long nowMillis) {
+    var _ = federation.domain(B).call(domain -> new BlockList(domain, BOB).add(ANN, nowMillis));
+  }
+
+  private void invite() {
+    List<Op> people = List.of(INVITATION, new Op.SetParticipant(ALICE, Role.EDITOR));
+    assertThat(answer(write(ANN, "spam").create(SPAM, people))).isEqualTo("ok");
+  }
+
+  private String bobReads() {
+    return answer(reads(BOB).document(SPAM, _ -> true));
+  }
+
+  private ConversationCopy copy() {
+    return ShardStory.services(federation.domain(B).nodes().getFirst(), 0)
+        .ledger()
+        .conversation(SPAM);
+  }
+}
