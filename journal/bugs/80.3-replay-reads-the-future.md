@@ -14,6 +14,8 @@
 **Fix.** All that an entry writes is one batch. `EntryStore` counts uses of tables that are not a copy's own, and a copy whose command made one goes into that batch. So the commands that are applied again depend on nothing but their copy, and a new table is safe without being listed.
 From format 5, a row says how far logged rows have been written, and they are not written again. A store that 0.4.0 left can still be ahead, so "added again" compares indexes too.
 
+Storing so early also joined a follower's newest segments, and dropped heads that another member needed to see a fork, as `ForkTest` showed. A short tail now stays in its parts.
+
 **Tests.** `ReplayTest` draws logs, starts a ledger from every prefix of the batches, and compares all tables. `LaggingStoreTest` shows that typing is still stored late.
 
 **Cost.** A creation, a change of this domain's participants, a mention, a file or a refusal ends a block of history early, which a host's nodes each sign. Typing pays one comparison of counters for each command.

@@ -184,7 +184,9 @@ public final class News implements Ledger.Listener {
   /** The author's other devices show what is held, and a departure takes it off their lists. */
   @Override
   public void held(ConversationCopy copy, WriterId writer) {
-    noteUnlessBarred(copy, writer.author());
+    if (access.wasInvited(copy, writer.author())) {
+      note(copy.id(), writer.author());
+    }
   }
 
   /** The host's refusal of a departure brings the conversation back. */

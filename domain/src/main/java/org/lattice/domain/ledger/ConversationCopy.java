@@ -84,6 +84,9 @@ public final class ConversationCopy {
   /** Its document is being encoded for the store. */
   boolean saving;
 
+  /** It is being stored by the log entry that changed it. */
+  boolean hurried;
+
   // What the store lacks.
   final Tail tail;
   int tailEntries;

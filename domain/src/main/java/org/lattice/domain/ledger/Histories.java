@@ -21,6 +21,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * segment, which is sent as it was stored, unless the key that signed its head has been replaced.
  */
 public final class Histories {
+  private static final int MOST_KEPT_APART = 16;
+
   private static final int RECENT_BLOCKS = 16;
   private static final int RECENT_BYTES = 4 << 20;
 
@@ -176,6 +178,9 @@ public final class Histories {
     long ownEnd = copy.beforeLoan == null ? 0 : copy.beforeLoan.getVersion();
     if (block.after() < ownEnd && ownEnd < block.end()) {
       return false; // What was borrowed may yet be cut, and the rest must then end in a head.
+    }
+    if (copy.hurried && !copy.hosted() && block.size() <= MOST_KEPT_APART) {
+      return false; // Other members are about to compare these heads, and joining drops them.
     }
     if (copy.hosted() || block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
       return true;

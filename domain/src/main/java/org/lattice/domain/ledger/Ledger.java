@@ -259,7 +259,9 @@ public final class Ledger {
     }
     unrepeatable.removeIf(copy -> !copy.dirty());
     if (!unrepeatable.isEmpty()) {
+      unrepeatable.forEach(copy -> copy.hurried = true);
       cache.flush(List.copyOf(unrepeatable));
+      unrepeatable.forEach(copy -> copy.hurried = false);
     }
     return split;
   }

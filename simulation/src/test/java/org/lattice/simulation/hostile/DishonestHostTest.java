@@ -83,7 +83,12 @@ class DishonestHostTest extends HostileStory {
     evil.push(B, List.of(pad.segment(0, 3).bytes()));
 
     assertThat(awaitStop(B, pad.id()).reason()).containsPattern("version [23]");
-    assertThat(head(B, pad.id()).version()).isZero();
+    // An invitation is stored at once, and a stored block keeps what is signed and replays.
+    boolean keepsItsStart =
+        forgery == Forgery.WRITTEN_FOR_ANOTHER_HISTORY
+            || forgery == Forgery.WRONG_REBASE
+            || forgery == Forgery.BY_A_NON_PARTICIPANT;
+    assertThat(head(B, pad.id()).version()).isEqualTo(keepsItsStart ? 2 : 0);
   }
 
   @Test
