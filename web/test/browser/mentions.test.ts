@@ -72,15 +72,23 @@ test("styling, copying or typing after a mention makes no new one", async () => 
   const carol = await Person.arrive(CAROL, alice.id);
   await carol.point(0, "@bob");
   await carol.type("-");
-  await carol.press("Control+a", "Control+b", "Control+x", "Control+v", "End");
+  await carol.press("Control+a", "Control+b", "Control+c", "End", "Control+v");
   await carol.type("!");
-  await expect.poll(() => alice.document?.messages[0]?.text).toBe("@bob- look!");
+  await expect.poll(() => alice.document?.messages[0]?.text).toBe("@bob- look@bob- look!");
 
   const api = await apiOf(BOB);
   await expect
     .poll(async () => (await api.attention(alice.id)).mention)
-    .toMatchObject({ by: ALICE, version, snippet: "@bob- look!" });
-  await api.markRead(alice.id, version);
+    .toMatchObject({ by: ALICE, version, snippet: "@bob- look@bob- look!" });
+
+  // A cut that is saved before its paste is a deletion.
+  await carol.press("Control+a", "Control+x");
+  await expect.poll(async () => (await api.attention(alice.id)).mention).toBeUndefined();
+  await carol.press("Control+v");
+  await expect.poll(() => mentionsIn(alice)).toEqual([`@bob=${BOB}`, `@bob=${BOB}`]);
+  await expect.poll(async () => (await api.unreadEntry(alice.id))?.version).toBe(alice.version);
+  expect((await api.attention(alice.id)).mention).toBeUndefined();
+  await api.markRead(alice.id, alice.version);
 });
 
 test("a whole name is a mention, and addresses, code and what was escaped are not", async () => {
@@ -207,6 +215,18 @@ test("Enter after a bare @ ends the line", async () => {
   const { bob, stored } = await bobComposes();
   await bob.type("Meet @\nnoon");
   await expect.poll(stored).toBe("Meet @\nnoon");
+});
+
+test("Enter after a name and a closing quote or a dash ends the line", async () => {
+  const api = await apiOf(ALICE);
+  await api.rename("Alice Smith");
+  onTestFinished(() => api.rename(""));
+  const { bob, conversation } = await bobComposes();
+  await bob.type("'@alice");
+  await bob.page.getByRole("option", { name: "Smith" }).waitFor();
+  await bob.type("'\n@alice-\nnext");
+  await expect.poll(() => conversation.document?.messages[0]?.text).toBe("'@alice'\n@alice-\nnext");
+  expect(mentionsIn(conversation)).toEqual([]);
 });
 
 test("the menu finds names with vowel signs and apostrophes", async () => {

@@ -36,7 +36,11 @@ const key = new PluginKey<Offer | undefined>("mentioning");
 
 function isCalled(address: string, typed: string): boolean {
   const words = (text: string) => ` ${fold(text).replace(/[-'’]/g, " ")}`;
-  return words(nameOf(address) ?? "").includes(words(typed));
+  const spelling = (text: string) => fold(text).replaceAll("’", "'");
+  const name = nameOf(address) ?? "";
+  // Unless the name has it too, this is a closing quote or a dash.
+  if (/[-'’]$/.test(typed) && !spelling(name).includes(spelling(typed))) return false;
+  return words(name).includes(words(typed));
 }
 
 /** Those whose address starts so, then those with a part or a name that does. Everyone comes last. */
