@@ -34,10 +34,54 @@ test("typing in the title goes on after someone else's change", async () => {
   await becomes("SEV1 Outage on 1 June!");
 });
 
-test("someone who starts on the title just after another gives their first letter back when keys cross", async () => {
+/** No title comes to rest, and no typing pauses. */
+function stopClocks({ page }: Person): Promise<void> {
+  return page.evaluate(() => {
+    const [nowMs, dateMs] = [performance.now(), Date.now()];
+    performance.now = () => nowMs;
+    Date.now = () => dateMs;
+  });
+}
+
+test("someone who starts on the title just after another does not take in their first letter", async () => {
   const { bob, retitle, becomes } = await sharedTitle("Outage");
+  await stopClocks(bob);
+  await retitle("SOutage");
+  await bob.type(" today");
+  await becomes("Outage today");
+});
+
+test.for([
+  ["Team lunch", "Team party"],
+  ["Lunch", "Party"],
+] as const)("%s and %s, typed over the title key by key, are not mixed", async ([hers, his]) => {
+  const { bob, retitle, becomes } = await sharedTitle("Outage");
+  await stopClocks(bob);
+  await bob.press("Control+a");
+  for (let i = 1; i <= his.length; i++) {
+    const title = hers.slice(0, i).trim();
+    await retitle(title);
+    await bob.page.getByRole("heading", { name: title, exact: true }).waitFor();
+    await bob.type(his.charAt(i - 1));
+    await becomes(his.slice(0, i).trim());
+  }
+  await bob.reads(`Theirs: ${hers}`);
+});
+
+test("an idle field shows what was typed at its caret, which stays after its blank", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
+  await bob.type(" ");
+  await retitle("Outage 2");
+  await expect.poll(() => field.inputValue()).toBe("Outage 2 ");
+  await bob.type("today");
+  await becomes("Outage 2 today");
+});
+
+test("someone who has taken in another's first letter gives it back when keys cross", async () => {
+  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
   await bob.page.clock.setFixedTime(Date.now());
   await retitle("SOutage");
+  await expect.poll(() => field.inputValue()).toBe("SOutage");
   await bob.type(" to");
   await becomes("SOutage to");
   await retitle("SEOutage");
@@ -46,9 +90,10 @@ test("someone who starts on the title just after another gives their first lette
 });
 
 test("so does someone whose key is saved after the one that it crossed", async () => {
-  const { alice, bob, retitle, becomes } = await sharedTitle("Outage");
+  const { alice, bob, field, retitle, becomes } = await sharedTitle("Outage");
   await bob.page.clock.setFixedTime(Date.now());
   await retitle("SOutage");
+  await expect.poll(() => field.inputValue()).toBe("SOutage");
   const resume = bob.holdIncoming();
   alice.edit((edits) => edits.setAttribute("title", "SEOutage"));
   await saved(alice);
@@ -140,6 +185,20 @@ test("a composition in the title keeps what someone else types meanwhile", async
   await bob.type("!");
   await becomes("Our Trip:東京!?");
   expect(await field.inputValue()).toBe("Our Trip:東京!?");
+});
+
+test("a conversion in the title is saved whole, though only its first clause is selected", async () => {
+  const { bob, retitle, becomes } = await sharedTitle("Trip:");
+  const { compose, commit } = await inputMethodOf(bob);
+  await compose("とうきょうへいく");
+  await becomes("Trip:とうきょうへいく");
+  await retitle("Our Trip:とうきょうへいく");
+  const text = "東京へ行く";
+  const devtools = await bob.context.newCDPSession(bob.page);
+  await devtools.send("Input.imeSetComposition", { text, selectionStart: 0, selectionEnd: 3 });
+  await commit(text);
+  await bob.type("!");
+  await becomes("Our Trip:東京へ行く!");
 });
 
 test("a composition in the title goes on through someone else's change", async () => {

@@ -25,7 +25,8 @@ export function withTitle(field: Field, title: string): Field {
   const change = changeOf(old, value);
   const after = (offset: number) => Math.max(offset, change.to) + value.length - old.length;
   if (field.from === field.to) {
-    const caret = field.to <= change.from ? field.to : after(field.to);
+    const stays = field.to <= Math.min(change.from, old.trimEnd().length);
+    const caret = stays ? field.to : after(field.to);
     return { value, from: caret, to: caret };
   }
   const from = field.from < change.from ? field.from : after(field.from);
@@ -36,10 +37,12 @@ export function withTitle(field: Field, title: string): Field {
 /** Repeats a key that changed `before` to `after`, at the caret of a field with other text around it. */
 export function retyped(before: Field, after: Field, other: Field): Field {
   if (before.value === other.value) return after;
-  // What follows the caret is as it was, even where the key repeats its first letter.
-  const to = after.to + before.value.length - after.value.length;
-  const from = Math.min(changeOf(before.value, after.value).from, to, after.to);
-  const text = after.value.slice(from, after.to);
+  // A key ends at the caret, even where it repeats the next letter. A conversion may go on past it.
+  let end = after.to;
+  while (!before.value.endsWith(after.value.slice(end))) end++;
+  const to = end + before.value.length - after.value.length;
+  const from = Math.min(changeOf(before.value, after.value).from, to, end);
+  const text = after.value.slice(from, end);
   const moved = (offset: number) => Math.max(0, offset + other.to - before.to);
   const value = other.value.slice(0, moved(from)) + text + other.value.slice(moved(to));
   return { value, from: moved(after.from), to: moved(after.to) };
@@ -61,6 +64,20 @@ export function buildsOn(title: string, own: string, stages: readonly string[]):
     to - from + title.length - own.length > KEYS_CHARS &&
     stages.every((stage) => distance(stage) > KEYS_CHARS);
   return rewords || stages.every((stage) => distance(own) <= distance(stage));
+}
+
+/** How someone else's title differs from what a field holds. */
+export function differenceOf(field: Field, title: string) {
+  const old = field.value.trimEnd();
+  const value = withTitle(field, title).value.trimEnd();
+  const { from, to } = changeOf(old, value);
+  const added = value.slice(from, to + value.length - old.length);
+  const onlyCloses = from === to && /^\p{Terminal_Punctuation}$/u.test(added);
+  return {
+    isKeys: added.length <= KEYS_CHARS,
+    isAtCaret: !onlyCloses && from <= field.to && Math.min(field.from, old.length) <= to,
+    isHalfWord: /^[\p{LC}\p{N}]+$/u.test(added) && /^[\p{LC}\p{N}]/u.test(old.slice(to)),
+  };
 }
 
 export function onlyAdds(title: string, old: string): boolean {

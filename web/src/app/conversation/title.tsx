@@ -57,9 +57,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
     const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - Date.now() : 0;
     const isLost = mine !== undefined && !holds(title, mine);
     setReplaced(isLost ? mine.title : undefined);
-    clearTimeout(pause.current);
-    if (typingMs > 0) pause.current = setTimeout(show, typingMs);
-    else intake.paused();
+    if (typingMs <= 0) intake.paused();
     let text = composed.current ?? read(input);
     const theirs = conversation.document?.overruled.get("title");
     if (mine && theirs && theirs !== overruled.current && theirs.value !== mine.title) {
@@ -68,13 +66,16 @@ export function Title({ conversation }: { conversation: Conversation }) {
     }
     overruled.current = theirs;
     isContested.current &&= hasFocus && isLost;
-    if (hasFocus && !isContested.current) text = intake.offered(text, title);
+    if (hasFocus && !isContested.current) text = intake.offered(text, title, typingMs > 0);
     isContested.current ||= isLost && intake.isApart;
     if (!hasFocus) {
       intake.left();
       input.value = title;
     } else if (composed.current) composed.current = text;
     else write(input, text);
+    clearTimeout(pause.current);
+    const waitMs = typingMs > 0 ? typingMs : intake.settlingMs;
+    if (waitMs !== undefined) pause.current = setTimeout(show, waitMs);
     if (!hasFocus || stored(text.value) === stored(title))
       base.current = { title, document: conversation.document };
     if (!isLost && typingMs <= 0 && title !== mine?.title) own.current = undefined;
@@ -108,6 +109,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
     const text = composed.current ? retyped(before, after, composed.current) : after;
     intake.typed(composed.current ?? before, text);
     composed.current &&= text;
+    beforeKey.current = after;
     save(stored(text.value), unseen());
   };
   const keepTheirs = () => {
@@ -137,7 +139,8 @@ export function Title({ conversation }: { conversation: Conversation }) {
             const input = event.currentTarget;
             // A title may have come since the last frame.
             if (AT_CARET.test(event.inputType)) show();
-            beforeKey.current = read(input);
+            // A composition moves the selection by itself, and its stand-in does not follow.
+            if (!composed.current) beforeKey.current = read(input);
             // The page has one undo stack, so Ctrl+Z in another field can reach this one.
             if (event.inputType.startsWith("history") && input !== document.activeElement)
               event.preventDefault();
@@ -150,7 +153,9 @@ export function Title({ conversation }: { conversation: Conversation }) {
           onDrop={() => (isDroppedHere.current = true)}
           onInput={({ currentTarget }) => typed(currentTarget)}
           onBlur={show}
-          onCompositionStart={({ currentTarget }) => (composed.current = read(currentTarget))}
+          onCompositionStart={({ currentTarget }) =>
+            (composed.current = beforeKey.current = read(currentTarget))
+          }
           onCompositionEnd={({ currentTarget }) => {
             if (composed.current) write(currentTarget, composed.current);
             composed.current = undefined;
