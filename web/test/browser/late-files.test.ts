@@ -1,6 +1,7 @@
 // A file arrives some time after it was attached, and the person has gone on meanwhile.
 import { expect, test } from "vitest";
-import { BOB, startConversation } from "../support/federation";
+import { HttpApi } from "../../src/client";
+import { ALICE, BOB, credentialsOf, homeOf, join, startConversation } from "../support/federation";
 import {
   attachNamed,
   bobAttaches,
@@ -10,6 +11,7 @@ import {
   seesPicture,
 } from "../support/files";
 import { inputMethodOf } from "../support/neighbours";
+import { Person } from "../support/person";
 import { inspectWideAndNarrow, signedIn } from "../support/situations";
 
 test("a file that arrives beside selected words is not typed over with them", async () => {
@@ -101,6 +103,24 @@ test("a late file does not bring its deleted message back", async () => {
   await bob.reads("Its message has been deleted");
   await bob.button("Try again").click();
   await becomes("", "", "[b]");
+});
+
+test("deleting a message leaves the uploads of its copy in a successor", async () => {
+  const there = await startConversation([BOB], (edits) => edits.post("Here"));
+  const api = new HttpApi(() => homeOf(ALICE).urls, (await credentialsOf(ALICE)).token);
+  const here = await join(ALICE, await api.successor(there.id, [{ address: BOB, role: "editor" }]));
+  there.edit((edits) => edits.post("There"));
+  const bob = await Person.arrive(BOB, here.id);
+  const release = await holdUploads(bob);
+  await bob.point(0, "Here");
+  await attachNamed(bob, "a");
+  await bob.page.goto(`/#/${there.id}`);
+  await bob.sees("Here", "There");
+  await bob.choose(0, "Delete");
+  await bob.button("Delete").click();
+  await expect.poll(() => named(there)).toEqual(["", "There"]);
+  release("a");
+  await expect.poll(() => named(here)).toEqual(["Here", "[a]"]);
 });
 
 test("every tab tells of a file that was not added, and its own asks before it closes", async () => {

@@ -83,7 +83,11 @@ export class MessageActions {
     if (!current.canEdit()) toast("The message was not deleted, since you cannot edit just now.");
     else if (message) {
       current.actions.delete(message);
-      for (const upload of uploads.value) if (upload.destination.message.id === id) upload.end();
+      for (const upload of uploads.value) {
+        const to = upload.destination;
+        if (to.address === current.author && to.conversation === current.id && to.message.id === id)
+          upload.end();
+      }
     }
     current.actions.leave();
   }
