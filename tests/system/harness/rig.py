@@ -168,6 +168,7 @@ class Domain:
         self.name, self.folder, self.keys = name, folder, folder / "keys"
         self.tokens: dict[str, str] = {}
         self.nodes: list[Node] = []
+        self.founded = False
         folder.mkdir()
         secret = os.urandom(16).hex()
         (folder / "admin.secret").write_text(secret)
@@ -187,7 +188,15 @@ class Domain:
 
     def start(self) -> None:
         each(Node.start, self.nodes)
+        if not self.founded:
+            self.found()
         need(within(90, self.serves), f"{self.name} does not serve")
+
+    def found(self) -> None:
+        """Releases before 0.5.0 lack the call, and begin without it."""
+        need(within(90, lambda: self.nodes[0].admin("POST", "/found")[0] not in (0, 503)),
+             f"{self.name} was not founded")
+        self.founded = True
 
     def serves(self) -> bool:
         return all(node.ready() for node in self.nodes)

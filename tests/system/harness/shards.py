@@ -12,10 +12,10 @@ def allow_splits(domain: Domain) -> None:
         node.config.write_text("fault_injection = true\n" + node.config.read_text())
 
 
-def add_node(rig: Rig, domain: Domain, number: int) -> Node:
+def add_node(rig: Rig, domain: Domain, number: int, *options: str) -> Node:
     asked, port = domain.nodes[0], rig.base + 60 + 2 * number + 16 * rig.domains.index(domain)
     text = subprocess.check_output(
-        [LATTICE, "nodes", "add", "--url", f"http://127.0.0.1:{port}",
+        [LATTICE, "nodes", "add", *options, "--url", f"http://127.0.0.1:{port}",
          "--address", f"127.0.0.1:{port + 1}", "--config", str(asked.config)], text=True)
     config = domain.folder / f"node{number}.toml"
     config.write_text(re.sub(r'data = "\w+"', f'data = "data{number}"', text))

@@ -10,6 +10,7 @@ import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
+import org.lattice.cli.operate.FoundCommand;
 import org.lattice.cli.operate.MayStopCommand;
 import org.lattice.cli.operate.NodesCommand;
 import org.lattice.cli.operate.ProceedWithoutCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       NodeCommand.class,
       RelayCommand.class,
+      FoundCommand.class,
       StatusCommand.class,
       AccountsCommand.class,
       NodesCommand.class,

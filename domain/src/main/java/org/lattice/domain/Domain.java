@@ -34,12 +34,14 @@ import org.lattice.domain.session.Doors;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.setup.Way;
+import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.DurableStore;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.meter.Counter;
 import org.lattice.platform.meter.Stage;
 import org.lattice.replication.ReplicatedLog;
+import org.lattice.replication.raft.Beginning;
 
 /**
  * One node's share of a domain. It owns no socket, clock or thread: all come in as {@link
@@ -61,6 +63,7 @@ public final class Domain implements DomainAccess {
 
   private @Nullable Services services;
   private @Nullable ShardUse use;
+  private Beginning firstBeginning = Beginning.ON_COMMAND;
 
   /** Clients are spread over the nodes by what {@code gateways} hold. Only the root has any. */
   public Domain(Settings settings, Environment environment, List<Gateway> gateways) {
@@ -86,6 +89,11 @@ public final class Domain implements DomainAccess {
   /** Comes before {@link #start}. {@code logged} runs once the node needs them no longer. */
   public void withdraw(List<Findings> found, Runnable logged) {
     withdrawals.set(found, logged);
+  }
+
+  /** Comes before {@link #start}, where the caller has just made all three nodes. */
+  public void markNew() {
+    firstBeginning = Beginning.AT_ONCE;
   }
 
   public void start() {
@@ -117,6 +125,13 @@ public final class Domain implements DomainAccess {
       return services == null || use == null ? CopyReport.getDefaultInstance() : use.report(store);
     } catch (StorageException _) {
       return CopyReport.getDefaultInstance(); // The store has told the log.
+    }
+  }
+
+  /** The node's map or its folders have changed. */
+  void nodeChanged() {
+    if (services != null) {
+      services.nodeChanged();
     }
   }
 
@@ -284,10 +299,15 @@ public final class Domain implements DomainAccess {
       return Epochs.setup(environment.store());
     }
 
-    /** A new root would hold every key, also those of the shards that have survived it. */
+    /** Any other shard begins by a split. */
     @Override
-    public boolean mayBeginEmpty() {
-      return settings.shard() != ShardMap.ROOT || environment.neighbours().otherShards().isEmpty();
+    public Beginning beginning() {
+      Neighbours node = environment.neighbours();
+      return settings.shard() == ShardMap.ROOT
+              && node.map().stamp().getOrigin() == 0
+              && node.otherShards().isEmpty()
+          ? firstBeginning
+          : Beginning.NEVER;
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.lattice.domain;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.lattice.domain.members.Post;
 import org.lattice.domain.members.Posts;
 import org.lattice.domain.members.Reach;
 import org.lattice.domain.members.Slowness;
+import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
@@ -138,9 +140,8 @@ public final class Shards {
   /** On the root's loop. */
   public void start() {
     root().domain().start();
-    posts.found(ShardMap.ROOT, null);
-    machine.storedShards().forEach(shard -> posts.found(shard, null));
     roll.whenResized(this::findSmallestHeap);
+    posts.start(machine.storedShards());
     gossip.start();
     slowness.start();
     reach.keepLooking();
@@ -199,6 +200,7 @@ public final class Shards {
             .filter(one -> one.getNode() == settings.node() || !fence.hasOutlivedRestore())
             .toList());
     posts.follow();
+    copies.values().forEach(copy -> copy.loop().execute(copy.domain()::nodeChanged));
     gossip.tellSoon();
   }
 
@@ -340,6 +342,21 @@ public final class Shards {
     public void reportsChanged() {
       gossip.tellSoon();
     }
+
+    @Override
+    public void foundIdleRoot(ShardMap stored) {
+      own.fromIdleRoot(stored);
+    }
+
+    @Override
+    public void setAside(int shard) {
+      machine.setAside(shard);
+    }
+
+    @Override
+    public void foldersChanged() {
+      followMap();
+    }
   }
 
   private final class Beside implements Neighbours {
@@ -404,7 +421,17 @@ public final class Shards {
 
     @Override
     public Set<Integer> otherShards() {
-      return machine.storedShards();
+      return Sets.filter(machine.storedShards(), other -> !posts.isSetAside(other));
+    }
+
+    @Override
+    public @Nullable Claim idleClaim(int other) {
+      return posts.idle(other);
+    }
+
+    @Override
+    public void contains(Claim claim) {
+      root().loop().execute(() -> posts.contains(shard, claim));
     }
 
     @Override

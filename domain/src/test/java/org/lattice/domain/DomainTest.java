@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.IndexMeans;
 import org.lattice.domain.setup.Settings;
@@ -140,6 +141,14 @@ class DomainTest {
 
     @Override
     public void handOver(int node) {}
+
+    @Override
+    public @Nullable Claim idleClaim(int shard) {
+      return null;
+    }
+
+    @Override
+    public void contains(Claim claim) {}
 
     @Override
     public Set<Integer> otherShards() {

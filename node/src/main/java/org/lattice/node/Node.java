@@ -98,6 +98,8 @@ public final class Node {
             : List.of(loop);
     DataFolder data =
         NodeData.openOnceWritable(config, loop::execute, () -> sleepUninterruptibly(1, SECONDS));
+    ShardFolders folders = new ShardFolders(config.paths().data());
+    folders.prune();
     var addresses = config.nodes().stream().map(NodeConfig.Member::address).toList();
     siblings =
         new TcpSiblings(
@@ -118,7 +120,7 @@ public final class Node {
                 siblings,
                 config),
             data,
-            new ShardFolders(config.paths().data()));
+            folders);
     var urls = config.urls().stream().map(URI::toString).toList();
     shards =
         new Shards(

@@ -34,9 +34,12 @@ import org.lattice.platform.local.ShardFolders;
 import org.lattice.platform.local.ThreadWorker;
 import org.lattice.relay.CrossThreadPort;
 import org.lattice.relay.RelayClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Gives each of a node's shards its loop, its folder and its ends of the node's connections. */
 final class ShardHardware implements Machine {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardHardware.class);
   private static final int MOST_SPARE_CORES = 4;
 
   private final Node.Hardware hardware;
@@ -139,6 +142,18 @@ final class ShardHardware implements Machine {
   @Override
   public boolean fork(int parent, int child, Consumer<Storage> prepare) {
     return folders.fork(requireNonNull(data.get(parent)), child, prepare);
+  }
+
+  @Override
+  public void setAside(int shard) {
+    try {
+      LOG.warn(
+          "Shard {} was left here from another setup or restore. Its data is now in {}",
+          shard,
+          folders.setAside(shard));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import com.google.common.io.CountingOutputStream;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -180,6 +181,15 @@ class ShardHardwareTest {
               config, new Node.Hardware(List.of(1, 2, 5).get(config.index()), (same, _) -> same)));
       nodes.getLast().start();
     }
+    AdminClient admin = AdminClient.of(configs.getFirst(), 0);
+    await(
+        () -> {
+          try {
+            return !admin.found();
+          } catch (IOException _) {
+            return false;
+          }
+        });
   }
 
   private void halve(int shard) throws InterruptedException {

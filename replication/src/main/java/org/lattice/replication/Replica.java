@@ -254,6 +254,30 @@ public final class Replica implements ReplicatedLog {
     }
   }
 
+  /**
+   * The operator's word that the nodes' empty logs are a new one. Returns false, and does nothing,
+   * if there is or was a log already.
+   *
+   * @throws IllegalStateException if this node cannot tell yet
+   */
+  public boolean found() {
+    Running current = current();
+    checkState(current != null, "this node cannot take part yet: %s", status().state());
+    try {
+      return requireNonNull(current).member().found();
+    } catch (StorageException e) {
+      scope.fail(e);
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
+  /** Another machine has that seat now. */
+  public void reseated(int seat) {
+    if (running != null) {
+      running.member().reseated(seat);
+    }
+  }
+
   private @Nullable Running current() {
     return scope.hasEnded() ? null : running;
   }

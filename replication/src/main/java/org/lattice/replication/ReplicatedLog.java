@@ -2,6 +2,7 @@ package org.lattice.replication;
 
 import com.google.protobuf.ByteString;
 import org.lattice.replication.log.NodeState;
+import org.lattice.replication.raft.Beginning;
 
 /**
  * The log that a domain's nodes share. An entry is applied only once a majority has it on disk.
@@ -118,9 +119,8 @@ public interface ReplicatedLog {
       return 0;
     }
 
-    /** False if the node has other data, which shows that empty logs are no new domain's. */
-    default boolean mayBeginEmpty() {
-      return true;
+    default Beginning beginning() {
+      return Beginning.AT_ONCE;
     }
 
     /** Whether the store is known to hold another outcome of the log than a leader's. */

@@ -26,6 +26,7 @@ import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Tail;
 import org.lattice.replication.proto.ReplicationProto.TailRequest;
 import org.lattice.replication.raft.Batches;
+import org.lattice.replication.raft.Beginning;
 import org.lattice.replication.raft.Member;
 import org.lattice.replication.scope.Scope;
 import org.slf4j.Logger;
@@ -269,8 +270,8 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   @Override
-  public boolean mayBeginEmpty() {
-    return machine.mayBeginEmpty();
+  public Beginning beginning() {
+    return machine.beginning();
   }
 
   @Override

@@ -15,12 +15,14 @@ import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Founding;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.backup.DomainBackup;
 import org.lattice.domain.proto.BackupProto.Moment;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.restore.OldDataSearch;
 import org.lattice.domain.restore.Withdrawals;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.DurableStore;
@@ -49,6 +51,24 @@ public final class SimulatedDomain {
     while (nodes.size() < NODES) {
       boot();
     }
+    nodes.forEach(node -> node.domain().markNew());
+  }
+
+  /** The operator keeps telling the first node that the domain is new, until it has begun. */
+  public void found() {
+    found(federation.scheduler().newProcess(name + "'s operator"));
+  }
+
+  private void found(SimulatedProcess operator) {
+    SimulatedNode first = nodes.getFirst();
+    try {
+      if (first.process().isAlive() && !Founding.found(first.shards())) {
+        return;
+      }
+    } catch (IllegalStateException _) {
+      // It has yet to hear its siblings.
+    }
+    operator.schedule(10 * Nanos.MILLI, () -> found(operator));
   }
 
   /** Starts a machine with the next number. It does nothing until an operator has added it. */
@@ -163,6 +183,21 @@ public final class SimulatedDomain {
       SimulatedStorage disk = new SimulatedStorage(federation.scheduler());
       if (node.number() < restoredNodes) {
         var _ = load(backups, disk, (_, _) -> {});
+      }
+      node.restart(disk);
+    }
+  }
+
+  /** As release 0.3.0 does, which leaves the map and the other shards' folders in place. */
+  public void restoreOnlyRoots(ByteString backup) {
+    nodes.forEach(SimulatedNode::kill);
+    federation.observer().restored(name);
+    for (SimulatedNode node : nodes) {
+      SimulatedStorage disk = new SimulatedStorage(federation.scheduler());
+      if (node.number() < NODES) {
+        disk = node.storage().copy();
+        disk.disk().list().forEach(disk.disk()::delete);
+        var _ = load(List.of(backup), disk, (_, _) -> {});
       }
       node.restart(disk);
     }

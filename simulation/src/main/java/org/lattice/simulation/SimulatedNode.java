@@ -192,6 +192,7 @@ public final class SimulatedNode {
   private Life boot() {
     SimulatedProcess process = federation.scheduler().newProcess(toString());
     process.jumpWallClock(clockErrorMillis);
+    storage.prune();
     // Its shards share memory and rates through these, which no life may inherit.
     Settings own =
         federation
@@ -302,6 +303,11 @@ public final class SimulatedNode {
     @Override
     public boolean fork(int parent, int child, Consumer<Storage> prepare) {
       return disk.fork(parent, child, process, prepare);
+    }
+
+    @Override
+    public void setAside(int shard) {
+      disk.setAside(shard);
     }
 
     /** One node has two socket threads, as it were, and the others call their shards directly. */

@@ -126,6 +126,7 @@ class OutlivedRestoreTest extends ShardStory {
     federation.runFor(ofSeconds(20));
     converge();
     assertThat(map().members()).hasSize(NODES);
+    assertThat(map().holding(0).nodes()).allMatch(node -> !moveRoot || node >= ShardMap.SEATS);
     assertThat(map().shards())
         .anyMatch(shard -> shard.nodes().stream().allMatch(node -> node >= ShardMap.SEATS));
     return sharded.call(_ -> sharded.backUp(sharded.leader()));
@@ -138,6 +139,7 @@ class OutlivedRestoreTest extends ShardStory {
   }
 
   private void moveRootOff(int node) {
+    sharded.nodes().get(node).claimFreeBytes(0); // So that the root cannot come back.
     sharded.call(root -> root.operator().setDraining(node, true));
     federation.await("the root has left", () -> !map().holding(0).nodes().contains(node));
     sharded.call(root -> root.operator().setDraining(node, false));

@@ -1,5 +1,6 @@
 package org.lattice.domain.members;
 
+import static java.util.stream.Collectors.joining;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.Collections;
@@ -23,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * only the first three nodes, the <i>founders</i>, so the others may still have whole shards.
  *
  * <p>Once a domain has grown, a node takes part in the other shards' logs only under a lease from
- * two of the root's seats. And one that hears of a restore from two founders stops altogether. It
- * changes on the root's loop, and any thread may look.
+ * two of the root's seats. One that differs in its origin from two founders takes no part while
+ * that lasts, and stops altogether once their root serves. It changes on the root's loop, and any
+ * thread may look.
  */
 public final class Fence {
   /** It runs from the asking, so an answer that has waited out a pause does not extend it. */
@@ -34,9 +36,6 @@ public final class Fence {
 
   /** How long the founders have to object, after this node has started or been paused. */
   private static final long ASKING_NANOS = 3 * SECOND;
-
-  private static final String OUTLIVED =
-      "the domain was restored without this node; stop it, move its data folder away, and add it again";
 
   private final Loop loop;
   private final int self;
@@ -55,6 +54,7 @@ public final class Fence {
   private volatile long rootUntilNanos;
   private volatile long leasedUntilNanos;
   private volatile boolean disputed;
+  private volatile boolean outvoted;
   private volatile boolean outlived;
 
   public Fence(Loop loop, int self, OwnMap own, Runnable onOutlived) {
@@ -87,14 +87,33 @@ public final class Fence {
 
   /** For operators: why this node takes no part, if so. On the root's loop. */
   public @Nullable String describe() {
-    if (outlived) {
-      return OUTLIVED;
+    if (outvoted) {
+      return describeDispute();
     } else if (!lacksLease()) {
       return null;
     }
     return disputed
-        ? "this node holds another restore or setup than others; empty those that are wrong"
+        ? describeDispute()
         : "waiting to hear from two of the root's nodes, " + own.get().holding(0).nodes();
+  }
+
+  private String describeDispute() {
+    return ("this node is of %s, and nodes %s are of %s. Keep every data folder, since each may"
+            + " have the only copy of an edit. %s")
+        .formatted(
+            nameOf(own.get().stamp().getOrigin()),
+            foreign.keySet(),
+            foreign.values().stream().distinct().map(Fence::nameOf).collect(joining(" and ")),
+            outlived
+                ? "If the domain was restored on purpose, give this node a new one, and add it"
+                    + " again. Otherwise give those nodes their own back, and restart this one"
+                : "Give each node its own back, or finish the restore");
+  }
+
+  private static String nameOf(long origin) {
+    return origin == OwnMap.UNNAMED
+        ? "a restore that has had no leader"
+        : "setup " + Long.toString(origin, Character.MAX_RADIX);
   }
 
   boolean lacksLease() {
@@ -108,6 +127,7 @@ public final class Fence {
 
   /** This node is reporting to every other. */
   void asking() {
+    weighDispute();
     long now = loop.nanos();
     if (now - askedNanos >= LEASE_NANOS) {
       awakeSinceNanos = now;
@@ -123,7 +143,7 @@ public final class Fence {
   void heard(int node, NodeReport report) {
     long origin = report.getStamp().getOrigin();
     if (isFounder(node)) {
-      heardFounder(node, own.isKin(report.getStamp()) ? null : origin);
+      heardFounder(node, report);
     }
     long echo = report.getEchoNanos();
     if (origin != own.get().stamp().getOrigin()
@@ -141,14 +161,30 @@ public final class Fence {
     renew();
   }
 
-  private void heardFounder(int node, @Nullable Long otherOrigin) {
-    foreign.compute(node, (_, _) -> otherOrigin);
-    disputed = !foreign.isEmpty();
-    if (!isFounder(self) && !outlived && Collections.frequency(foreign.values(), otherOrigin) > 1) {
-      LOG.error("Taking no part, because {}", OUTLIVED);
+  private void heardFounder(int node, NodeReport report) {
+    long origin = report.getStamp().getOrigin();
+    foreign.compute(node, (_, _) -> own.isKin(report.getStamp()) ? null : origin);
+    weighDispute();
+    if (isOutvotedBy(origin)
+        && report.getRooted()
+        && report.getCopiesList().stream()
+            .anyMatch(copy -> copy.getShard() == ShardMap.ROOT && copy.getReady())) {
       outlived = true;
+      LOG.error("Taking no part, because {}", describeDispute());
       onOutlived.run();
     }
+  }
+
+  private void weighDispute() {
+    ShardMap map = own.get();
+    foreign.keySet().removeIf(node -> map.member(node) == null);
+    foreign.values().removeIf(origin -> origin == map.stamp().getOrigin());
+    disputed = !foreign.isEmpty();
+    outvoted = foreign.values().stream().anyMatch(this::isOutvotedBy);
+  }
+
+  private boolean isOutvotedBy(long origin) {
+    return !isFounder(self) && Collections.frequency(foreign.values(), origin) > 1;
   }
 
   private void renew() {
@@ -163,8 +199,10 @@ public final class Fence {
   }
 
   private boolean admits(int shard, Loop clock) {
-    if (outlived || !hasGrown()) {
-      return !outlived;
+    if (outvoted) {
+      return false;
+    } else if (!hasGrown()) {
+      return shard == ShardMap.ROOT || !own.isInDoubt();
     }
     long now = clock.nanos();
     return (isFounder(self) || now - rootUntilNanos < 0)

@@ -30,6 +30,7 @@ public final class Gossip implements Siblings.Receiver {
   private final OwnMap own;
   private final Roll roll;
   private final Fence fence;
+  private final Rivals rivals;
   private final Supplier<NodeReport.Builder> reports;
   private final BooleanSupplier upgraded;
   private final Alarm next;
@@ -50,6 +51,7 @@ public final class Gossip implements Siblings.Receiver {
     this.own = own;
     this.roll = roll;
     this.fence = fence;
+    this.rivals = new Rivals(loop, self, own, roll);
     this.reports = reports;
     this.upgraded = upgraded;
     this.next = new Alarm(loop, this::tellAll);
@@ -74,6 +76,7 @@ public final class Gossip implements Siblings.Receiver {
     if (report.hasMap() && !isOfAnotherMuster(report)) {
       own.fromNode(new ShardMap(report.getMap()));
     }
+    rivals.heard(node, report);
     fence.heard(node, report);
     boolean kin = own.isKin(report.getStamp());
     // Nothing else is sent to a node that this one's map lacks, by a restore or an old disk.
@@ -85,28 +88,16 @@ public final class Gossip implements Siblings.Receiver {
       tell(node, ownReport(), report, false);
     }
     if (!kin) {
-      meetOtherOrigin(node, report);
+      roll.disconnected(node);
       return;
+    }
+    if (report.getRooted()) {
+      own.vouchedFor(report.getStamp().getOrigin());
     }
     if (own.get().member(node) != null) {
       roll.heard(node, report.toBuilder().clearMap().build());
     } else if (lacksMap(report)) {
       tell(node, ownReport(), report, true); // It has been removed.
-    }
-  }
-
-  /**
-   * One of the first nodes may have an old disk, by whose map it hears too few of the root's seats
-   * to find out. A restore counts once its nodes have committed an epoch.
-   */
-  private void meetOtherOrigin(int node, NodeReport report) {
-    if (report.hasMap() && self < ShardMap.SEATS) {
-      own.overrule(new ShardMap(report.getMap()));
-    }
-    if (node < ShardMap.SEATS
-        && report.getStamp().getRestores() < own.get().stamp().getRestores()
-        && own.get().stamp().getOrigin() != OwnMap.UNNAMED) {
-      tell(node, ownReport(), report, true);
     }
   }
 
@@ -124,11 +115,14 @@ public final class Gossip implements Siblings.Receiver {
     }
     fence.asking();
     if (Rebuild.isDescribedBy(roll.seat(self, own.get().holding(0)).getState())) {
-      own.rootIsLost();
+      own.stopAwaitingRoot();
     }
     boolean mapped = own.get().hasChanged();
     for (Member member : own.get().members()) {
-      if (member.getNode() != self && (mapped || upgraded.getAsBoolean())) {
+      NodeReport rival = rivals.report(member.getNode());
+      if (rival != null) {
+        tell(member.getNode(), report, rival, true);
+      } else if (member.getNode() != self && (mapped || upgraded.getAsBoolean())) {
         NodeReport its = roll.report(member.getNode());
         tell(member.getNode(), report, its, mapped && (its == null || lacksMap(its)));
       }

@@ -38,6 +38,14 @@ public final class OwnMap {
   /** The node may have data, and does not know yet of which origin. */
   private boolean awaitsRoot;
 
+  /** Its copy of the root may yet show that a restore has left the map behind. */
+  private boolean rootUnread;
+
+  /** An origin that a sibling has found in its own root. */
+  private long vouchedOrigin;
+
+  private volatile boolean inDoubt = true;
+
   /**
    * Blocks.
    *
@@ -53,6 +61,17 @@ public final class OwnMap {
     this.latest = complete(requireNonNullElse(files.read(), first));
     this.map = latest;
     this.awaitsRoot = !map.hasChanged() && founder;
+    this.rootUnread = founder;
+  }
+
+  /** Release 0.4.0 could change a map before that, which then keeps {@link #UNNAMED} for good. */
+  public static boolean isNamed(Stamp stamp) {
+    return stamp.getOrigin() != 0 && (stamp.getOrigin() != UNNAMED || stamp.getVersion() > 0);
+  }
+
+  /** Whether a map with that stamp is of that setup. */
+  public static boolean names(Stamp stamp, long setup) {
+    return isNamed(stamp) && (stamp.getOrigin() == setup || stamp.getOrigin() == UNNAMED);
   }
 
   public ShardMap get() {
@@ -61,19 +80,28 @@ public final class OwnMap {
 
   /** From this node's copy of the root, which may be behind. Its origin is 0 if it is empty. */
   public void fromRoot(ShardMap stored) {
-    awaitsRoot = false;
-    long origin = stored.stamp().getOrigin();
-    rootsOrigin = origin;
-    if (origin != 0
-        && origin != formerOrigin
-        && (origin != latest.stamp().getOrigin() || isNews(stored) || !latest.hasChanged())) {
+    rootsOrigin = stored.stamp().getOrigin();
+    if (replacesMap(stored.stamp())
+        || (rootsOrigin != 0
+            && rootsOrigin == latest.stamp().getOrigin()
+            && (isNews(stored) || !latest.hasChanged()))) {
+      take(stored);
+    }
+    stopAwaitingRoot();
+  }
+
+  /** From a copy of the root for which the map has no seat. */
+  public void fromIdleRoot(ShardMap stored) {
+    if (replacesMap(stored.stamp())) {
       take(stored);
     }
   }
 
   /** Its copy of the root may have lost its seat, and then waits in vain for a sibling's store. */
-  void rootIsLost() {
+  void stopAwaitingRoot() {
     awaitsRoot = false;
+    rootUnread = false;
+    weighDoubt();
   }
 
   /** A node that was left out of a restore must not bring its map back. */
@@ -83,9 +111,13 @@ public final class OwnMap {
     }
   }
 
-  /** For a node whose disk is from before a restore that it took part in. */
+  /** For a founder whose disk is from before a restore, or from before its first leader. */
   void overrule(ShardMap told) {
-    if (!awaitsRoot && told.stamp().getRestores() > latest.stamp().getRestores()) {
+    Stamp own = latest.stamp();
+    // The other founders may be about to get the restore that this one has.
+    boolean restoredSince =
+        own.getOrigin() == UNNAMED && own.getRestores() > told.stamp().getRestores();
+    if (!awaitsRoot && isNamed(told.stamp()) && !restoredSince) {
       formerOrigin = latest.stamp().getOrigin();
       take(told);
     }
@@ -100,6 +132,37 @@ public final class OwnMap {
   /** An emptied node may have been given any map, so only its root shows whose node it is. */
   boolean isRooted() {
     return rootsOrigin != 0 && rootsOrigin == map.stamp().getOrigin();
+  }
+
+  /** Whether the node has yet to learn its origin, or no root is known to agree with its map. */
+  boolean isInDoubt() {
+    return inDoubt;
+  }
+
+  void vouchedFor(long origin) {
+    vouchedOrigin = origin;
+    weighDoubt();
+  }
+
+  private void weighDoubt() {
+    long origin = map.stamp().getOrigin();
+    boolean unsure = rootUnread || (rootsOrigin != 0 && !isRooted());
+    inDoubt = origin == 0 || (unsure && origin != vouchedOrigin);
+  }
+
+  /** A store lags its log, so a root may open as its restore left it, long after it was named. */
+  private boolean replacesMap(Stamp roots) {
+    Stamp own = latest.stamp();
+    long origin = roots.getOrigin();
+    return origin != 0
+        && origin != formerOrigin
+        && origin != own.getOrigin()
+        && (isNamed(roots) || roots.getRestores() != own.getRestores());
+  }
+
+  /** The file also keeps the name of a restore, for as long as the root's store may lack it. */
+  private static boolean needsFile(ShardMap one) {
+    return one.hasChanged() || (one.stamp().getRestores() > 0 && isNamed(one.stamp()));
   }
 
   private boolean isNews(ShardMap other) {
@@ -120,7 +183,7 @@ public final class OwnMap {
   private void save() {
     ShardMap next = latest;
     saving = true;
-    if (next.hasChanged() || map.hasChanged()) {
+    if ((needsFile(next) || needsFile(map)) && !next.row().equals(map.row())) {
       worker.submit(
           () -> files.write(next), () -> saved(next), _ -> loop.schedule(SECOND, this::save));
     } else {
@@ -131,6 +194,7 @@ public final class OwnMap {
   private void saved(ShardMap next) {
     saving = false;
     map = next;
+    weighDoubt();
     changed.run();
     if (!latest.equals(next) && !saving) {
       save();

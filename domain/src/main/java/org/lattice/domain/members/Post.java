@@ -3,7 +3,12 @@ package org.lattice.domain.members;
 import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
@@ -59,6 +64,9 @@ public final class Post implements ReplicatedLog {
   private boolean busy;
 
   private boolean erased;
+
+  /** What waits for the storage to be closed. */
+  private @Nullable Runnable chore;
 
   /**
    * What a post runs on.
@@ -118,7 +126,11 @@ public final class Post implements ReplicatedLog {
   /** Comes after {@link #start}. */
   void follow(ShardMap.Shard placed) {
     boolean wasVacant = seats.vacancy() != null;
+    List<Integer> before = seats.nodes();
     seats.follow(placed);
+    IntStream.range(0, before.size())
+        .filter(seat -> placed.nodes().indexOf(before.get(seat)) != seat)
+        .forEach(replica::reseated);
     if (seats.vacancy() == null) {
       relenting.clear();
     } else if (!wasVacant && parts.shard() == ShardMap.ROOT) {
@@ -145,6 +157,36 @@ public final class Post implements ReplicatedLog {
               },
               _ -> released());
     }
+  }
+
+  /**
+   * Stops whatever runs here, and runs a blocking job with the store open. One at a time.
+   *
+   * @param done gets null if the storage failed
+   */
+  <T> void whileStopped(Function<Storage, T> job, Consumer<@Nullable T> done) {
+    Storage storage = parts.storage();
+    AtomicReference<@Nullable T> result = new AtomicReference<>();
+    Runnable opened =
+        () -> {
+          try {
+            storage.store().open();
+            result.set(job.apply(storage));
+          } finally {
+            storage.store().close();
+          }
+        };
+    Runnable finish =
+        () -> {
+          done.accept(result.get());
+          released();
+        };
+    chore = () -> storage.background().submit(opened, finish, _ -> finish.run());
+    settle();
+  }
+
+  void eraseIndex() {
+    parts.index().erase();
   }
 
   /** Null if there is nothing here. {@code status} is the state machine's word on the log's. */
@@ -174,9 +216,13 @@ public final class Post implements ReplicatedLog {
     if (busy) {
       return;
     }
-    if (role == NONE && wanted != NONE) {
+    if (role == NONE && chore != null) {
+      busy = true;
+      chore.run();
+      chore = null;
+    } else if (role == NONE && wanted != NONE) {
       take();
-    } else if (role != wanted) {
+    } else if (role != wanted || chore != null) {
       leave();
     }
     heritage = null;

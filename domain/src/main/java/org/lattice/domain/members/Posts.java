@@ -6,12 +6,18 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Epochs;
+import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Roll;
@@ -19,12 +25,19 @@ import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Storage;
+import org.lattice.replication.Erasure;
 import org.lattice.replication.ReplicatedLog;
+import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.scope.Heritage;
 
 /**
  * Gives a node the posts that the map asks of it, keeps their reports, and has those erased that it
  * no longer needs. Used on the root's loop.
+ *
+ * <p>A folder counts for what its store says, and never for being there. One of another setup than
+ * a serving root's is set aside, whole. One of the same that the map lacks may elect a leader and
+ * tell the root of itself, as a root that went back must hear of it, but it does not serve.
  */
 public final class Posts {
   private static final long LOOK_NANOS = 250 * MILLI;
@@ -46,6 +59,12 @@ public final class Posts {
   /** By seated shard, the keys that its store held when it was last opened. */
   private final Map<Integer, KeyRange> held = new HashMap<>();
 
+  /** By shard other than the root, what its store said when it was last read. */
+  private final Map<Integer, Claim> contents = new HashMap<>();
+
+  /** Those whose data has been set aside, or is about to be. */
+  private final Set<Integer> aside = ConcurrentHashMap.newKeySet();
+
   /** The node. */
   public interface Owner {
     /** Once for each shard. Its state machine starts before any later task on its loop. */
@@ -58,6 +77,15 @@ public final class Posts {
     CopyReport use(int shard);
 
     void reportsChanged();
+
+    /** The root has no seat here, and its store has this map. */
+    void foundIdleRoot(ShardMap stored);
+
+    /** Blocks. See {@link org.lattice.domain.setup.Machine#setAside}. */
+    void setAside(int shard);
+
+    /** The answer of {@link #isSetAside} has changed. */
+    void foldersChanged();
   }
 
   public Posts(int node, Loop loop, Supplier<ShardMap> map, Roll roll, Owner owner) {
@@ -70,6 +98,36 @@ public final class Posts {
 
   public Collection<CopyReport> reports() {
     return reports.values();
+  }
+
+  /** These have storage, and so has the root. Those that get no seat are only read. */
+  public void start(Set<Integer> others) {
+    stored.add(ShardMap.ROOT);
+    stored.addAll(others);
+    stored.forEach(this::open);
+    posts.forEach(
+        (shard, watch) -> {
+          ShardMap.Shard placed = map.get().seating(shard);
+          if (placed == null) {
+            watch.read();
+          } else if (shard == ShardMap.ROOT && node < ShardMap.SEATS && !hasSeat(placed)) {
+            watch.readRoot();
+          }
+        });
+  }
+
+  /** Any thread may ask. */
+  public boolean isSetAside(int shard) {
+    return aside.contains(shard) && !map.get().expects(shard);
+  }
+
+  /** Null unless the shard's storage has been read, and cannot run by this node's map. */
+  public @Nullable Claim idle(int shard) {
+    return map.get().seating(shard) == null ? contents.get(shard) : null;
+  }
+
+  public void contains(int shard, Claim claim) {
+    contents.put(shard, claim);
   }
 
   /** {@code heritage} comes from the fork that has just made the storage. */
@@ -98,7 +156,9 @@ public final class Posts {
     posts.forEach(
         (shard, watch) -> {
           ShardMap.Shard placed = now.seating(shard);
-          if (placed != null) {
+          if (isSetAside(shard)) {
+            watch.follow(new ShardMap.Shard(shard, KeyRange.NONE, List.of(), null));
+          } else if (placed != null) {
             watch.follow(placed);
           }
         });
@@ -144,12 +204,17 @@ public final class Posts {
     return placed != null && !hasSeat(placed) && roll.canSpare(placed, node);
   }
 
+  private static boolean isForeign(long setup, long origin) {
+    return setup != 0 && origin != 0 && origin != OwnMap.UNNAMED && setup != origin;
+  }
+
   /** Keeps looking at one post, on that one's loop. */
   private final class Watch {
     private final int shard;
     private final Post post;
     private final Alarm next;
     private @Nullable Load load;
+    private boolean stopped;
 
     Watch(int shard, Post post) {
       this.shard = shard;
@@ -166,6 +231,65 @@ public final class Posts {
               });
     }
 
+    void read() {
+      whileStopped(
+          storage -> Contents.claim(storage.store(), shard),
+          claim -> contents.compute(shard, (_, _) -> claim));
+    }
+
+    /** A restore by release 0.3.0 leaves the map in place, which may give the new root no seat. */
+    void readRoot() {
+      ShardMap known = map.get();
+      whileStopped(
+          storage ->
+              Contents.map(storage.store(), SettledMark.recover(storage.store()).index(), known),
+          found -> Optional.ofNullable(found).ifPresent(owner::foundIdleRoot));
+    }
+
+    private void setAsideIfForeign() {
+      ShardMap now = map.get();
+      long origin = now.stamp().getOrigin();
+      long setup = contents.getOrDefault(shard, Claim.getDefaultInstance()).getSetup();
+      if (stopped || !isForeign(setup, origin) || !roll.hasServingRoot(now)) {
+        return;
+      }
+      contents.remove(shard);
+      aside.add(shard);
+      Posts.this.follow();
+      whileStopped(
+          storage -> moveIfForeign(storage, origin),
+          moved -> {
+            if (!Boolean.TRUE.equals(moved)) {
+              aside.remove(shard);
+            }
+            owner.foldersChanged();
+          });
+      post.loop().execute(post::eraseIndex);
+    }
+
+    /** It may have been rebuilt since it was read. */
+    private boolean moveIfForeign(Storage storage, long origin) {
+      boolean foreign = isForeign(Epochs.setup(storage.store()), origin);
+      if (foreign) {
+        storage.store().close();
+        Erasure.forgetVoucher(storage);
+        owner.setAside(shard);
+      }
+      return foreign;
+    }
+
+    private <T> void whileStopped(Function<Storage, T> job, Consumer<@Nullable T> done) {
+      stopped = true;
+      Consumer<@Nullable T> back =
+          result ->
+              loop.execute(
+                  () -> {
+                    stopped = false;
+                    done.accept(result);
+                  });
+      post.loop().execute(() -> post.whileStopped(job, back));
+    }
+
     private void look() {
       next.after(post.isMoving() ? MOVING_LOOK_NANOS : LOOK_NANOS);
       load = load == null ? new Load(post.loop()) : load;
@@ -177,6 +301,7 @@ public final class Posts {
       loop.execute(
           () -> {
             reported(shard, report);
+            setAsideIfForeign();
             if (report != null && isSpare(shard)) {
               post.loop().execute(post::erase);
             }

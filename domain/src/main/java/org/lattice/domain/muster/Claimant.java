@@ -68,6 +68,8 @@ final class Claimant implements Muster.Side {
       var _ = askRoot(doubts).thenAccept(ruling -> check(before, ruling, doubts));
     } else if (!log.status().serving() || ledger.keys().isEmpty()) {
       var _ = tellRoot(claim().build());
+    } else if (log.status().leading()) {
+      var _ = askRoot(List.of()); // It is out of service until the root puts it into the map.
     }
   }
 

@@ -17,6 +17,8 @@ import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.members.Contents;
+import org.lattice.domain.members.OwnMap;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -33,7 +35,10 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.StorageException;
 import org.lattice.replication.ReplicatedLog;
 
-/** Keeps one copy out of service until its shard is mustered, and runs a leader's part in that. */
+/**
+ * Keeps one copy out of service until its shard is mustered and in its node's map, and runs a
+ * leader's part in that.
+ */
 public final class Muster implements Ledger.Listener {
   static final Method<Claim, Ruling> CLAIM =
       new Method<>(Kind.CLAIM, Claim.parser(), Ruling.parser());
@@ -59,6 +64,12 @@ public final class Muster implements Ledger.Listener {
   private boolean due;
 
   private int judgedEra = -1;
+
+  /** That of the store, for any shard but the root. */
+  private long setup;
+
+  /** Whether the node's map has this shard. Its own rows cannot vouch for it. */
+  private boolean placed;
 
   /** The term in which a step is under way. */
   private long busyTerm = -1;
@@ -92,7 +103,25 @@ public final class Muster implements Ledger.Listener {
     ledger.listen(this);
   }
 
-  /** The ledger has been opened, or the log's status has changed. */
+  /** The ledger has been opened. */
+  public void open() {
+    readSetup();
+    placed = isPlaced();
+    look();
+  }
+
+  /** The node's map or its folders have changed. */
+  public void nodeChanged() {
+    if (placed != isPlaced()) {
+      placed = !placed;
+      parts.loop().execute(statusChanged);
+    }
+    if (due) {
+      judgeAnew();
+    }
+  }
+
+  /** The log's status has changed. */
   public void look() {
     if (!isWhole() || log.status().era() > 0 || due) {
       ticks.within(0);
@@ -114,7 +143,7 @@ public final class Muster implements Ledger.Listener {
   }
 
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
-    return isDue(status)
+    return isDue(status) || !placed
         ? status.idle(log.status().serving() ? describeWait(status) : status.state())
         : status;
   }
@@ -123,7 +152,23 @@ public final class Muster implements Ledger.Listener {
   public void applied(Command command) {
     if (command.getRows().getRowsList().stream().map(Row::getKey).anyMatch(KEYS::contains)) {
       judgeAnew();
+      readSetup();
+      nodeChanged();
     }
+  }
+
+  private void readSetup() {
+    if (ledger.shard() != ShardMap.ROOT) {
+      Claim claim = Contents.claim(ledger.store(), ledger.shard());
+      setup = claim.getSetup();
+      node.contains(claim);
+    }
+  }
+
+  private boolean isPlaced() {
+    ShardMap map = node.map();
+    return ledger.shard() == ShardMap.ROOT
+        || (OwnMap.names(map.stamp(), setup) && map.expects(ledger.shard()));
   }
 
   private void heard(Claim claim) {
@@ -148,6 +193,9 @@ public final class Muster implements Ledger.Listener {
   }
 
   private String describeWait(ReplicatedLog.Status status) {
+    if (!due) {
+      return "this node's map lacks the shard";
+    }
     List<Integer> unjudged = unjudgedFolders(status);
     return unjudged.isEmpty() ? side.describeWait() : "waiting to hear from shards " + unjudged;
   }

@@ -206,6 +206,11 @@ final class RollCall implements Muster.Side {
   private List<Integer> unheard(ShardMap map) {
     Set<Integer> unheard = new TreeSet<>(node.otherShards());
     unheard.removeAll(claims.keySet());
+    unheard.removeIf(
+        shard -> {
+          Claim idle = node.idleClaim(shard);
+          return idle != null && !isUnplaced(map, idle);
+        });
     // It shows that the root has split, so the shard that it came from is missing.
     claims.forEach(
         (shard, claim) -> {

@@ -105,6 +105,8 @@ public final class Membership {
                         || (shard.move() != null && shard.move().getFrom() == node))
         && (report == null
             ? nodes.roll().silentNanos(node) > ABSENT_NANOS
-            : report.getCopiesCount() == 0 && report.getClients() == 0);
+            : report.getCopiesList().stream()
+                    .noneMatch(copy -> nodes.map().expects(copy.getShard()))
+                && report.getClients() == 0);
   }
 }

@@ -172,7 +172,7 @@ public final class Services {
     ledger.open(index);
     mapLog.open();
     sessions.open();
-    muster.look();
+    muster.open();
     new HoleSearch(scope, ledger, leadership::request).start();
     scope.execute(() -> agreement.start(background));
   }
@@ -212,6 +212,11 @@ public final class Services {
   /** False after a restore or an override, until the shard has been held against the others. */
   public boolean isMustered() {
     return !muster.isDue(environment.log().status());
+  }
+
+  /** The node's map or its folders have changed. */
+  public void nodeChanged() {
+    muster.nodeChanged();
   }
 
   /** This copy's place in the mesh. */

@@ -3,6 +3,7 @@ package org.lattice.domain.shard;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
 import org.lattice.replication.scope.Heritage;
@@ -37,6 +38,12 @@ public interface Neighbours {
 
   /** Blocks. Those that have storage on this node, apart from the root, whatever the map says. */
   Set<Integer> otherShards();
+
+  /** For the root. What one of those would say of itself, if this node's map lets it not run. */
+  @Nullable Claim idleClaim(int shard);
+
+  /** From any other shard: its store says this of whose it is. */
+  void contains(Claim claim);
 
   /** From the root: its store has this map. */
   void mapped(ShardMap map);

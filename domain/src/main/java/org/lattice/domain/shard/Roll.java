@@ -105,6 +105,19 @@ public final class Roll {
     return copy(node, shard.number(), CopyReport.Role.SEAT);
   }
 
+  /** That of the map which the node goes by. 0 if it is absent, or empty. */
+  public long origin(int node) {
+    NodeReport report = report(node);
+    return report == null ? 0 : report.getStamp().getOrigin();
+  }
+
+  /** Whether a seat of that map's root serves, which shows that its origin is the domain's. */
+  public boolean hasServingRoot(ShardMap map) {
+    ShardMap.Shard root = map.holding(0);
+    return root.nodes().stream()
+        .anyMatch(node -> seat(node, root).getReady() && origin(node) == map.stamp().getOrigin());
+  }
+
   /** Whether the shard would go on if that node left it. */
   public boolean canSpare(ShardMap.Shard shard, int node) {
     return shard.nodes().stream()

@@ -83,7 +83,7 @@ public final class ShardMap {
     return row.getStamp();
   }
 
-  /** Until then the nodes neither keep it in a file nor tell each other of it. */
+  /** Until then the nodes of one origin do not tell each other of it. */
   public boolean hasChanged() {
     return stamp().getVersion() > 0;
   }
@@ -102,14 +102,18 @@ public final class ShardMap {
     return shards.stream().filter(shard -> shard.number() == number).findFirst().orElse(null);
   }
 
+  /** Whether it is listed, or is being split off. */
+  public boolean expects(int number) {
+    return shard(number) != null || (row.hasPending() && row.getPending().getChild() == number);
+  }
+
   /** As {@link #shard}, but a child that is not listed yet is where its parent is, with no keys. */
   public @Nullable Shard seating(int number) {
     Shard listed = shard(number);
     if (listed != null) {
       return listed;
     }
-    boolean expected = row.hasPending() && row.getPending().getChild() == number;
-    return expected || row.getAdded() == 0
+    return expects(number) || row.getAdded() == 0
         ? new Shard(number, KeyRange.NONE, holding(row.getPending().getKey()).nodes(), null)
         : null;
   }

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.members.Contents;
 import org.lattice.domain.members.OwnMap;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -27,7 +27,6 @@ import org.lattice.domain.proto.ShardProto.Stamp;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.proto.FederationProto.Position;
 
 /** The map as a row of the root, where all of its changes are made. */
 public final class MapLog implements Ledger.Listener {
@@ -83,19 +82,7 @@ public final class MapLog implements Ledger.Listener {
 
   /** As it has been applied. */
   public ShardMap map() {
-    byte[] row = ledger.store().get(Keys.SHARDS.of());
-    ShardMap stored =
-        row == null
-            ? ShardMap.first(node.map().holding(0).nodes().size())
-            : new ShardMap(Stored.parse(Shards.parser(), row));
-    return stored.hasChanged()
-        ? stored
-        : stored
-            .stamped(
-                Stamp.newBuilder()
-                    .setOrigin(origin())
-                    .setRestores(Restores.before(ledger.appliedIndex())))
-            .withMembers(node.map().members());
+    return Contents.map(ledger.store(), ledger.appliedIndex(), node.map());
   }
 
   public boolean mayChange() {
@@ -131,7 +118,7 @@ public final class MapLog implements Ledger.Listener {
    */
   public CompletableFuture<Boolean> change(ShardMap next) {
     checkState(mayChange(), "the upgrade is not finished");
-    if (isBehind()) {
+    if (isBehind() || !OwnMap.isNamed(next.stamp())) {
       return CompletableFuture.completedFuture(false);
     }
     ShardMap renewed = renewed(next);
@@ -242,13 +229,5 @@ public final class MapLog implements Ledger.Listener {
       lasting.schedule(MILLI, () -> pause.complete(null));
     }
     return pause.thenCompose(_ -> onceNodeHas(logged));
-  }
-
-  private long origin() {
-    byte[] row = ledger.store().get(Keys.EPOCH.of());
-    if (row != null) {
-      return Stored.parse(Position.parser(), row).getEpoch();
-    }
-    return ledger.store().get(Keys.RESTORED.of()) == null ? 0 : OwnMap.UNNAMED;
   }
 }

@@ -51,7 +51,7 @@ public final class Upgrade {
 
   public void setLeading(boolean leading) {
     if (leading && !isFinished() && !ledger.isBlank()) {
-      comparison.within(SECOND);
+      comparison.within(0);
     } else {
       comparison.cancel();
     }

@@ -131,6 +131,11 @@ final class Supervisor implements Part {
       standIns.child().start();
     }
     for (Node node : processes.nodes) {
+      if (node.local().index() == 0 && earlier == null) {
+        node.local().found();
+      }
+    }
+    for (Node node : processes.nodes) {
       if (node.local().index() < ShardMap.SEATS) {
         node.local().awaitReady();
       }

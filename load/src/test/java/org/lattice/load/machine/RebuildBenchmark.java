@@ -79,6 +79,7 @@ final class RebuildBenchmark {
         delays.getLast().start();
         node.process().start();
       }
+      nodes.getFirst().found();
       for (LocalNode node : nodes) {
         node.awaitReady();
       }

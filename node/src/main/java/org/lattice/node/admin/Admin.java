@@ -11,6 +11,9 @@ public final class Admin {
 
   private Admin() {}
 
+  /** False if the domain had been founded before. */
+  public record Founded(boolean founded) {}
+
   /** An account to create or change. A token has the form {@code name.secret}. */
   public record NewAccount(String name, @Nullable String password, @Nullable String token) {}
 

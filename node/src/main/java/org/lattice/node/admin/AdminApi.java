@@ -67,6 +67,7 @@ public final class AdminApi {
         .addAnywhere("GET", "/admin/content", conversations::content, "conversation")
         .addAnywhere("GET", "/admin/export", conversations::export, "conversation")
         .add("GET", "/admin/backup", new BackupCall(node, secret), "since")
+        .addAnywhere("POST", "/admin/found", _ -> control.found())
         .addAnywhere("POST", "/admin/step-down", _ -> control.stepDown())
         .addAnywhere("POST", "/admin/proceed-without", control::proceedWithout, "node")
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())

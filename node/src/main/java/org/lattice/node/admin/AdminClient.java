@@ -317,6 +317,11 @@ public final class AdminClient {
     }
   }
 
+  /** Lets a new domain begin. Returns false if it has begun already. */
+  public boolean found() throws IOException {
+    return read(request("POST", "/admin/found", QUICK), Admin.Founded.class).founded();
+  }
+
   public void stepDown() throws IOException {
     command("/admin/step-down");
   }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.Domain;
+import org.lattice.domain.Founding;
 import org.lattice.domain.Overrides;
 import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
@@ -28,6 +29,18 @@ final class ControlCalls {
   CompletableFuture<Response> stepDown() {
     node.shards().copies().forEach(copy -> copy.loop().execute(copy.log()::stepDown));
     return done("asked this node to step down").now();
+  }
+
+  CompletableFuture<Response> found() {
+    try {
+      boolean founded = Founding.found(node.shards());
+      if (founded) {
+        LOG.info("The operator founded the domain");
+      }
+      return Response.json(new Admin.Founded(founded)).now();
+    } catch (IllegalStateException e) {
+      throw HttpException.unavailable(String.valueOf(e.getMessage()));
+    }
   }
 
   CompletableFuture<Response> proceedWithout(Request request) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.node.NodeData;
 import org.lattice.node.admin.Placement;
 
 /** A whole federation on this machine, each node and relay shard in its own process. */
@@ -78,6 +79,9 @@ public final class LocalFederation implements AutoCloseable {
 
   /** Adds those that are new. An earlier run may have added them, or drained any. */
   private void awaitNodes(LocalDomain domain) throws IOException, InterruptedException {
+    if (domain.nodes().stream().allMatch(node -> NodeData.lastMap(node.config()).isEmpty())) {
+      domain.nodes().getFirst().found(processes());
+    }
     List<LocalNode> serving = new ArrayList<>();
     for (LocalNode node : domain.nodes()) {
       if (node.index() >= ShardMap.SEATS

@@ -43,6 +43,15 @@ public record LocalNode(NodeConfig config, ManagedProcess process, AdminClient a
     return config.paths().data();
   }
 
+  /** Lets its domain begin, if that is new. Its siblings must be running too. */
+  public void found() throws IOException, InterruptedException {
+    found(List.of(process));
+  }
+
+  void found(List<ManagedProcess> needed) throws IOException, InterruptedException {
+    await(admin::found, _ -> true, needed);
+  }
+
   /** Waits until the node serves clients, for which its siblings must be running too. */
   public void awaitReady() throws IOException, InterruptedException {
     await(admin::ready, ready -> ready, List.of(process));

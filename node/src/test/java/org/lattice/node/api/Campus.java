@@ -136,6 +136,7 @@ final class Campus implements AutoCloseable {
     for (LocalNode node : domain.nodes()) {
       node.process().start();
     }
+    domain.nodes().getFirst().found();
     for (LocalNode node : domain.nodes()) {
       node.awaitReady();
     }

@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,6 +23,11 @@ import org.lattice.platform.StorageException;
  */
 public final class ShardFolders {
   public static final String NAME = "shards";
+
+  private static final String LEFT_BEHIND = "left-behind";
+
+  /** In this order, since a store without its log is only an old disk. */
+  private static final List<String> PARTS = List.of("log", "store");
 
   private final Path root;
   private final Path folder;
@@ -46,6 +52,35 @@ public final class ShardFolders {
           .filter(name -> name.matches("[1-9][0-9]{0,4}"))
           .map(Integer::valueOf)
           .collect(toSet());
+    }
+  }
+
+  /** Empties a closed shard's folder without deleting anything. Returns where its data went. */
+  public Path setAside(int shard) throws IOException {
+    Path all = Files.createDirectories(root.resolve(LEFT_BEHIND));
+    Path aside = Files.createTempDirectory(all, "shard-" + shard + "-");
+    Folders.sync(all);
+    Folders.sync(root);
+    for (String part : PARTS) {
+      Files.move(of(shard).resolve(part), aside.resolve(part), ATOMIC_MOVE);
+      Files.createDirectory(of(shard).resolve(part));
+      Folders.sync(aside);
+      Folders.sync(of(shard));
+    }
+    return aside;
+  }
+
+  /** Deletes those that have neither a log nor a store. None may be open. */
+  public void prune() throws IOException {
+    for (int shard : stored()) {
+      boolean empty = true;
+      for (String part : PARTS) {
+        Path files = of(shard).resolve(part);
+        empty &= Files.notExists(files) || MoreFiles.listFiles(files).isEmpty();
+      }
+      if (empty) {
+        delete(of(shard));
+      }
     }
   }
 

@@ -25,6 +25,8 @@ public final class SimulatedStorage {
   private final MemoryDisk beside;
   private final MemoryStore store;
   private final SortedMap<Integer, SimulatedStorage> shards = new TreeMap<>();
+  private final List<SimulatedStorage> leftBehind = new ArrayList<>();
+  private boolean setAside;
   private byte[] memory = new byte[Storage.MEMORY_BYTES];
   private long maxJobNanos = 600_000;
   private long syncNanos;
@@ -86,6 +88,24 @@ public final class SimulatedStorage {
   /** As if its folder were deleted. End the process first. */
   public void lose(int shard) {
     shards.remove(shard);
+  }
+
+  /** Empties a closed shard's storage, and keeps what it had in {@link #leftBehind}. */
+  public void setAside(int number) {
+    SimulatedStorage shard = shard(number);
+    leftBehind.add(shard.copy());
+    shard.disk.list().forEach(shard.disk::delete);
+    shard.store.erase();
+    shard.setAside = true;
+  }
+
+  public List<SimulatedStorage> leftBehind() {
+    return List.copyOf(leftBehind);
+  }
+
+  /** Drops the shards that were set aside, and have stayed empty. End the process first. */
+  public void prune() {
+    shards.values().removeIf(shard -> shard.setAside && shard.disk.list().isEmpty());
   }
 
   /** Gives a shard that has no storage a copy of another's store. Returns whether it did. */

@@ -28,7 +28,7 @@ public final class Member {
     /** The state machine's name for its history, or 0. */
     long historyId();
 
-    boolean mayBeginEmpty();
+    Beginning beginning();
 
     /** Anything may have changed: apply what is committed, and call {@link #releaseBarriers}. */
     void advance();
@@ -68,7 +68,7 @@ public final class Member {
     this.owner = owner;
     core = new RaftCore(scope.node(), scope.peers().size() + 1, state, log);
     parts = new Parts(scope, state, log, core, new Voucher(scope, state, log));
-    standing = new Standing(parts, owner::mayBeginEmpty);
+    standing = new Standing(parts, owner::beginning);
     election = new Election(parts, standing, this::advance, owner::seemsCutOff);
     barriers =
         new Barriers(
@@ -225,6 +225,17 @@ public final class Member {
   /** Whether its siblings have gone on without it, in a history that it cannot join. */
   public boolean isOverruled() {
     return standing.isOverruled();
+  }
+
+  public boolean found() {
+    boolean isNew = standing.found();
+    advance();
+    return isNew;
+  }
+
+  /** Another machine has that peer's seat now. */
+  public void reseated(int peer) {
+    standing.forget(peer);
   }
 
   public void excuse(int lost) {

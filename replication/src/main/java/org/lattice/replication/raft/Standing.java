@@ -1,9 +1,11 @@
 package org.lattice.replication.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Alarm;
 import org.lattice.replication.log.EraNames;
@@ -44,7 +46,7 @@ final class Standing {
   private static final int NOBODY = -1;
 
   private final Parts parts;
-  private final BooleanSupplier mayBeginEmpty;
+  private final Supplier<Beginning> beginning;
   private final Scope scope;
   private final NodeState state;
   private final long nonce;
@@ -57,6 +59,7 @@ final class Standing {
   private boolean silent;
   private boolean proven;
   private boolean hasProof;
+  private boolean founding;
 
   /** The last index of the latest leader to report, in its term. */
   private Position proof = Position.START;
@@ -70,8 +73,8 @@ final class Standing {
 
   private final Alarm probing;
 
-  Standing(Parts parts, BooleanSupplier mayBeginEmpty) {
-    this.mayBeginEmpty = mayBeginEmpty;
+  Standing(Parts parts, Supplier<Beginning> beginning) {
+    this.beginning = beginning;
     this.parts = parts;
     scope = parts.scope();
     state = parts.state();
@@ -172,6 +175,7 @@ final class Standing {
         .setEra(state.era())
         .setOrigin(state.origin())
         .setHistory(historyId)
+        .setFounding(founding && last == 0)
         .putAllEraNames(state.names().byEra())
         .setFresh(last > 0 && last % Position.RESTORE_GAP == 0 && !copied)
         .setUnnamed(last >= Position.RESTORE_GAP && historyId == 0 && !copied)
@@ -300,10 +304,38 @@ final class Standing {
 
   /** Among the nodes that have been heard. */
   private @Nullable String conflict() {
-    if (unheardPeer() == NOBODY && isNewDomain() && !mayBeginEmpty.getAsBoolean()) {
-      return "every log is empty, but this node has other shards' data; put the data back, or restore a backup";
+    if (unheardPeer() != NOBODY || !isNewDomain()) {
+      return lineages().conflict();
     }
-    return lineages().conflict();
+    return switch (beginning.get()) {
+      case AT_ONCE -> null;
+      case ON_COMMAND ->
+          founding || reports.values().stream().anyMatch(Report::getFounding)
+              ? null
+              : "every log is empty. If the domain is new, run lattice found. Otherwise connect"
+                  + " its added nodes, put the data back, or restore a backup";
+      case NEVER ->
+          "every log is empty, but the domain is not new; put the data back, or restore a backup";
+    };
+  }
+
+  /** The operator's command. Returns false if there is or was a log already. */
+  boolean found() {
+    if (!isNewDomain() || beginning.get() == Beginning.NEVER) {
+      return false;
+    }
+    checkState(unheardPeer() == NOBODY, "waiting to hear from node %s", unheardPeer());
+    founding = true;
+    breakSilenceIfReady();
+    return true;
+  }
+
+  /** A silent node must not take one machine's word for another's. */
+  void forget(int peer) {
+    if (silent) {
+      reports.remove(peer);
+      terms.remove(peer);
+    }
   }
 
   boolean isOverruled() {

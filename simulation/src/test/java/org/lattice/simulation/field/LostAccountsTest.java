@@ -343,6 +343,7 @@ class LostAccountsTest {
   private void startEmpty() {
     owners.nodes().forEach(SimulatedNode::kill);
     owners.nodes().forEach(node -> node.restart(new SimulatedStorage(federation.scheduler())));
+    owners.found();
   }
 
   /** One from before a new domain's first entry would be of the earlier format. */

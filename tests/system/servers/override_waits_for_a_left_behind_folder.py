@@ -1,0 +1,58 @@
+"""After `proceed-without`, the root waits for ever for a shard that no longer exists.
+
+A domain is upgraded from 0.3.0, split, taken back by 0.3.0's restore, and upgraded again. Each node
+still has the folder `shards/1`. The domain gains a node, and its nodes are restarted in turn, after
+which nobody runs that folder. Node 2 is lost, node 1 reboots, and the operator proceeds without
+node 2. Both remaining disks are intact. With --control the domain had not split before
+it went back.
+"""
+
+import time
+
+import shards
+from rig import CONTROL, LATTICE, Rig, main, need, until, within
+from upgrades import OLD, finish, install, restore
+
+
+def story(rig: Rig) -> str | None:
+    domain = rig.domain("alpha.test", 3, OLD)
+    first, second, third = domain.nodes
+    rig.federate()
+    domain.add("ann")
+    pad = domain.create("ann", "pad")
+    first.cli("backup", backup := rig.folder / "backup")
+
+    def upgrade() -> None:
+        for node in domain.nodes:
+            install(node, LATTICE)
+        finish(first)
+        time.sleep(5)
+
+    upgrade()
+    if not CONTROL:
+        shards.split(domain, 0)
+    restore(domain, backup, [OLD] * 3)
+    upgrade()
+    shards.add_node(rig, domain, 3)
+    need(within(90, domain.serves), "node 3 does not serve")
+    for node in first, second, third:
+        install(node, LATTICE)
+    domain.post("ann", pad, "second")
+
+    third.lose_power()
+    second.lose_power()
+    second.start()
+    until("node 1 waits", lambda: second.status().get("state") == "waiting to hear from node 2")
+    time.sleep(5)
+    first.cli("proceed-without", 2, "--yes")
+    if within(90, lambda: domain.texts("ann", pad, first) == ["first", "second"]):
+        return None
+    print(first.cli("status", check=False)[1])
+    said = [node.status().get("state") for node in (first, second)]
+    third.start()
+    healed = within(45, lambda: domain.texts("ann", pad, first) == ["first", "second"])
+    return (f"90 s after the override nothing serves, and nodes 0 and 1 say {said}."
+            f" The return of node 2 {'ends' if healed else 'does not end'} that")
+
+
+main(story)
