@@ -437,6 +437,9 @@ public final class Shards {
     @Override
     public void mapped(ShardMap stored) {
       own.fromRoot(stored);
+      if (stored.stamp().getOrigin() == 0) {
+        gossip.tellSoon(); // Until now it would not have taken another node's map.
+      }
     }
 
     @Override

@@ -309,6 +309,38 @@ class OperatorSlipTest {
     assertThat(domain.node(2).log().status().era()).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void aNodeStaysOutIfTwoOldDisksHaveGoneOnWithAnEmptyStandIn(int entriesSince) {
+    List<SimulatedStorage> old = domain.disks.stream().map(disk -> disk.copy()).toList();
+    History other = domain.history.copyUpTo(Long.MAX_VALUE);
+    for (int term = 0; term < 3; term++) {
+      domain.node(domain.awaitLeader()).log().stepDown();
+      domain.commitEverywhere(20);
+    }
+    ALL.forEach(domain::kill);
+    SimulatedStorage intact = domain.disks.get(2).copy();
+    for (int node : ALL) {
+      domain.taps.set(node, new Tap());
+      domain.startStranger(node, node == 2 ? domain.emptyDisk() : old.get(node), other);
+    }
+    domain.runFor(3000);
+    domain.kill(2);
+    for (int n = 0; n < entriesSince; n++) {
+      domain.node(domain.awaitLeader()).machine().propose(7);
+      domain.runFor(10);
+    }
+
+    domain.restart(2, intact);
+    domain.runFor(20_000);
+
+    assertThat(ALL).anyMatch(node -> domain.state(node).contains("Keep every data folder"));
+    assertThat(domain.node(2).machine().isServing()).isFalse();
+    assertThat(domain.node(2).log().figures().lastIndex())
+        .isGreaterThanOrEqualTo(domain.history.lastIndex());
+    assertThat(domain.node(0).machine().applied()).isEqualTo(other.lastIndex());
+  }
+
   @Test
   void theLostNodeRepairsAnOverrideWhoseOnlyStoreTurnsOutToBeDamaged() {
     domain.commit(200, 5000); // So that the log alone cannot fill an empty node.

@@ -99,6 +99,70 @@ class WentBackTest extends ShardStory {
     lost.restart();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRootThatReplaysAfterItsMusterCreatesNoAccountTwice(int restarts) {
+    federation.enrol(NED);
+    federation.runFor(Duration.ofMillis(200));
+    List<SimulatedStorage> old = disks();
+    halve(ROOT);
+    OpenConversation pad = start(idIn(LEFT, 0), NED);
+    converge();
+
+    override(node -> node.storage().copyWith(ROOT, old.get(node.number())));
+    federation.await("all serve", () -> kept.stream().allMatch(SimulatedNode::servesEveryShard));
+    SimulatedNode replaying = kept.get(restarts);
+    replaying.storage().store().flush();
+    replaying.restart();
+    lost.restart();
+    federation.runFor(Duration.ofSeconds(20));
+    powerCycle(A, Duration.ofSeconds(1));
+
+    awaitText(federation.user(NED).open(pad.id()), ">");
+  }
+
+  @Test
+  void threeRootsFromBeforeTheSplitFindTheirShardsWithoutAnOverride() {
+    List<SimulatedStorage> old = disks();
+    halve(ROOT);
+    OpenConversation pad = start(idIn(LEFT, 0), BOB);
+    sharded.call(root -> root.accounts().disable("ann"));
+    converge();
+
+    sharded.nodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : sharded.nodes()) {
+      node.restart(node.storage().copyWith(ROOT, old.get(node.number())));
+    }
+    type(pad, "x");
+
+    awaitText(federation.user(BOB).open(pad.id()), ">x");
+    ByteString anns = Tokens.key(federation.account(ANN).token());
+    assertThat(new AccountRows(services(lost, ROOT).ledger().store()).owner(anns)).isNull();
+  }
+
+  @Test
+  void aRemovedNodeThatWasEmptiedIsNoThirdSeatForTwoOldRoots() {
+    List<SimulatedStorage> old = disks();
+    SimulatedNode added = sharded.startAnother();
+    sharded.call(root -> root.operator().addNode(sharded.member(added.number())));
+    federation.runFor(Duration.ofSeconds(2));
+    sharded.call(root -> root.operator().setDraining(lost.number(), true));
+    federation.await("it is removed", () -> added.shards().map().member(lost.number()) == null);
+    lost.restart(new SimulatedStorage(federation.scheduler()));
+    OpenConversation pad = startPad(BOB);
+    converge();
+
+    added.kill();
+    kept.forEach(SimulatedNode::kill);
+    kept.forEach(node -> node.restart(old.get(node.number())));
+    federation.runFor(Duration.ofSeconds(20));
+    assertThat(sharded.nodes()).noneMatch(SimulatedNode::isServing);
+
+    added.restart();
+    type(pad, "x");
+    awaitText(federation.user(BOB).open(PAD), ">x");
+  }
+
   @Test
   void shardsThatRanOnFollowARootThatWentBack() {
     List.of(ROOT, LEFT).forEach(this::halve);

@@ -303,6 +303,11 @@ public final class Ledger {
     listeners.add(listener);
   }
 
+  /** For one that must hear of all that any other does, even if the store fails in between. */
+  public void listenFirst(Listener listener) {
+    listeners.addFirst(listener);
+  }
+
   public void forget(Listener listener) {
     listeners.remove(listener);
   }

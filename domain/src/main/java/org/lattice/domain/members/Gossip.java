@@ -35,7 +35,10 @@ public final class Gossip implements Siblings.Receiver {
   private final BooleanSupplier upgraded;
   private final Alarm next;
 
-  /** It is silent while the map is the first one, unless no sibling can run release 0.3.0. */
+  /**
+   * It is silent while the map is the first one, unless no sibling can run release 0.3.0, or this
+   * node is empty.
+   */
   public Gossip(
       Loop loop,
       int self,
@@ -118,11 +121,13 @@ public final class Gossip implements Siblings.Receiver {
       own.stopAwaitingRoot();
     }
     boolean mapped = own.get().hasChanged();
+    // Nobody speaks first to a node that was removed. Emptied, it would offer the seat that it had.
+    boolean unclaimed = own.get().stamp().getOrigin() == 0;
     for (Member member : own.get().members()) {
       NodeReport rival = rivals.report(member.getNode());
       if (rival != null) {
         tell(member.getNode(), report, rival, true);
-      } else if (member.getNode() != self && (mapped || upgraded.getAsBoolean())) {
+      } else if (member.getNode() != self && (mapped || unclaimed || upgraded.getAsBoolean())) {
         NodeReport its = roll.report(member.getNode());
         tell(member.getNode(), report, its, mapped && (its == null || lacksMap(its)));
       }

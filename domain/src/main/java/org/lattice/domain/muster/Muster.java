@@ -136,7 +136,7 @@ public final class Muster implements Ledger.Listener {
           !ledger.keys().isEmpty()
               && (holdsTooMuch()
                   || (ledger.isBlank() && !node.otherShards().isEmpty())
-                  || !unjudgedFolders(status).isEmpty()
+                  || !unjudgedFolders().isEmpty()
                   || (isOutdated(status) && mayHaveSplit()));
     }
     return due;
@@ -144,7 +144,7 @@ public final class Muster implements Ledger.Listener {
 
   public ReplicatedLog.Status limit(ReplicatedLog.Status status) {
     return isDue(status) || !placed
-        ? status.idle(log.status().serving() ? describeWait(status) : status.state())
+        ? status.idle(log.status().serving() ? describeWait() : status.state())
         : status;
   }
 
@@ -179,8 +179,8 @@ public final class Muster implements Ledger.Listener {
     }
   }
 
-  private List<Integer> unjudgedFolders(ReplicatedLog.Status status) {
-    return isWhole() && status.era() > 0 && !wasUpgraded() && Epochs.setup(ledger.store()) != 0
+  private List<Integer> unjudgedFolders() {
+    return isWhole() && !wasUpgraded() && Epochs.setup(ledger.store()) != 0
         ? kinship.unheard(node.otherShards())
         : List.of();
   }
@@ -192,11 +192,11 @@ public final class Muster implements Ledger.Listener {
         || kinship.includes(Epochs.setup(ledger.store()));
   }
 
-  private String describeWait(ReplicatedLog.Status status) {
+  private String describeWait() {
     if (!due) {
       return "this node's map lacks the shard";
     }
-    List<Integer> unjudged = unjudgedFolders(status);
+    List<Integer> unjudged = unjudgedFolders();
     return unjudged.isEmpty() ? side.describeWait() : "waiting to hear from shards " + unjudged;
   }
 
@@ -218,7 +218,9 @@ public final class Muster implements Ledger.Listener {
   }
 
   private boolean isOutdated(ReplicatedLog.Status status) {
-    if (isWhole() && (status.era() == 0 || !wasUpgraded() || ledger.isBlank())) {
+    // Three old or empty roots need no override, so only a shard's folder may show it.
+    boolean mayHaveGoneBack = status.era() > 0 || !node.otherShards().isEmpty();
+    if (isWhole() && (!mayHaveGoneBack || !wasUpgraded() || ledger.isBlank())) {
       return false;
     }
     return !Epochs.isMustered(ledger.store(), status.era());
@@ -236,7 +238,7 @@ public final class Muster implements Ledger.Listener {
       parts.leadership().send(note(Epochs.setup(ledger.store()) + status.era()));
     } else if (leads || !status.leading() || !isDue(status)) {
       side.tick();
-    } else if (busyTerm != status.term() && unjudgedFolders(status).isEmpty()) {
+    } else if (busyTerm != status.term() && unjudgedFolders().isEmpty()) {
       busyTerm = status.term();
       var _ =
           repairs

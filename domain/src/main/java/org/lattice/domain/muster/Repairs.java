@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -101,9 +102,10 @@ final class Repairs implements Ledger.Listener {
     }
 
     /** Puts the shard back into service. */
-    CompletableFuture<Void> finish(long feed) {
+    CompletableFuture<Void> finish(long feed, Row... more) {
       drainedTerm = -1;
-      return write(Mustered.newBuilder().setEpoch(epoch()).setFeed(feed));
+      return write(
+          Lists.asList(Epochs.row(Mustered.newBuilder().setEpoch(epoch()).setFeed(feed)), more));
     }
 
     long epoch() {

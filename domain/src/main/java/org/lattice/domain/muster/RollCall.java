@@ -245,7 +245,7 @@ final class RollCall implements Muster.Side {
     long before = latest.getMustered().getFeed();
     long feed = Math.max(term.epoch(), before + 1);
     if (latest.equals(ours)) {
-      return term.finish(feed);
+      return beginFeed(term, feed);
     }
     return term.write(own.toBuilder().setAdopting(true))
         .thenCompose(
@@ -257,6 +257,14 @@ final class RollCall implements Muster.Side {
                         before,
                         latest.getAccountsThrough())
                     .run())
-        .thenCompose(_ -> term.finish(feed));
+        .thenCompose(_ -> beginFeed(term, feed));
+  }
+
+  /**
+   * The shards compare all that is earlier. They must not copy it too, though a copy of the root
+   * that has replayed its log offers even changes from before it split.
+   */
+  private CompletableFuture<Void> beginFeed(Repairs.Term term, long feed) {
+    return term.finish(feed, AccountFeed.throughRow(ledger.appliedIndex()));
   }
 }

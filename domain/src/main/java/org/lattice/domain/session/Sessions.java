@@ -70,6 +70,7 @@ public final class Sessions implements Ledger.Listener {
       return;
     }
     if (serving) {
+      noteAccounts(); // A muster numbers them anew, even if it changes none.
       doors.open(this, parts.ledger().keys());
     } else {
       doors.shut(Stopped.Why.BEHIND);

@@ -51,6 +51,23 @@ final class Following {
     return Math.min(matched, parts.log().durable());
   }
 
+  /** Whether the leader has another entry than this node, at a place that is committed here. */
+  static boolean contradictsCommits(Parts parts, Append append) {
+    long previous = append.getPreviousIndex();
+    long index = Math.min(parts.core().commitIndex(), previous + append.getEntriesCount());
+    if (index < previous) {
+      return false;
+    }
+    int term =
+        index == previous
+            ? append.getPreviousTerm()
+            : append.getEntries((int) (index - previous - 1)).getTerm();
+    DiskLog log = parts.log();
+    return index < log.first()
+        ? term > log.position(log.first()).term()
+        : term != log.position(index).term();
+  }
+
   /** Returns whether the entries fit. */
   boolean onAppend(Append append) {
     OptionalLong match = parts.core().append(leader, term, append);

@@ -336,6 +336,10 @@ public final class Member {
       owner.needRebuild(leader, append.getFirstIndex(), era);
       return;
     }
+    if (Following.contradictsCommits(parts, append)) {
+      standing.partFrom(leader);
+      return;
+    }
     if (following == null || following.term() != term) {
       following = new Following(parts, standing, leader, term, this::isFitToLead);
       if (!standing.hasProof()) {

@@ -71,6 +71,9 @@ final class Standing {
   /** The node that an operator has declared lost, until the remaining sibling has answered. */
   private int toExcuse = NOBODY;
 
+  /** A leader whose log has shown that it is of another history. */
+  private int rival = NOBODY;
+
   private final Alarm probing;
 
   Standing(Parts parts, Supplier<Beginning> beginning) {
@@ -272,6 +275,13 @@ final class Standing {
     }
   }
 
+  /** No operator has chosen between the two histories, so this life keeps its own, in silence. */
+  void partFrom(int leader) {
+    rival = leader;
+    silent = true;
+    LOG.error("Taking no part, because {}", conflict());
+  }
+
   private void breakSilenceIfReady() {
     if (silent && unheardPeer() == NOBODY && conflict() == null) {
       silent = false;
@@ -304,6 +314,11 @@ final class Standing {
 
   /** Among the nodes that have been heard. */
   private @Nullable String conflict() {
+    if (rival != NOBODY) {
+      return "node "
+          + rival
+          + " has led without entries that are committed here, so several disks were old or empty. Keep every data folder. Move aside those that are wrong, and restart all three";
+    }
     if (unheardPeer() != NOBODY || !isNewDomain()) {
       return lineages().conflict();
     }

@@ -65,7 +65,7 @@ public final class Checker implements Observer {
   @Override
   public void opened(SimulatedNode node, Ledger ledger) {
     trace.add(() -> node + " opens its store at " + ledger.appliedIndex());
-    ledger.listen(
+    ledger.listenFirst(
         new Ledger.Listener() {
           @Override
           public void appended(ConversationCopy copy, Segment segment) {
