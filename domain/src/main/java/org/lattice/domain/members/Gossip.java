@@ -117,6 +117,9 @@ public final class Gossip implements Siblings.Receiver {
       return;
     }
     fence.asking();
+    if (roll.seat(self, own.get().holding(0)).getReady()) {
+      own.rootServes();
+    }
     if (Rebuild.isDescribedBy(roll.seat(self, own.get().holding(0)).getState())) {
       own.stopAwaitingRoot();
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.Stamp;
 import org.lattice.domain.shard.ShardMap;
@@ -31,6 +32,7 @@ public final class OwnMap {
 
   private boolean saving;
   private long rootsOrigin;
+  private @Nullable ShardMap rootsMap;
 
   /** The origin that this node has been told to give up, though its root may still have it. */
   private long formerOrigin;
@@ -81,6 +83,7 @@ public final class OwnMap {
   /** From this node's copy of the root, which may be behind. Its origin is 0 if it is empty. */
   public void fromRoot(ShardMap stored) {
     rootsOrigin = stored.stamp().getOrigin();
+    rootsMap = stored;
     if (replacesMap(stored.stamp())
         || (rootsOrigin != 0
             && rootsOrigin == latest.stamp().getOrigin()
@@ -88,6 +91,14 @@ public final class OwnMap {
       take(stored);
     }
     stopAwaitingRoot();
+  }
+
+  /** Its own root serves, so the founders that overruled it were the ones with wrong disks. */
+  void rootServes() {
+    if (rootsMap != null && rootsOrigin == formerOrigin && isNamed(rootsMap.stamp())) {
+      formerOrigin = 0;
+      fromRoot(rootsMap);
+    }
   }
 
   /** From a copy of the root for which the map has no seat. */

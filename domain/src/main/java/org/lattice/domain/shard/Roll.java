@@ -115,7 +115,9 @@ public final class Roll {
   public boolean hasServingRoot(ShardMap map) {
     ShardMap.Shard root = map.holding(0);
     return root.nodes().stream()
-        .anyMatch(node -> seat(node, root).getReady() && origin(node) == map.stamp().getOrigin());
+        .filter(node -> seat(node, root).getReady() && origin(node) == map.stamp().getOrigin())
+        .map(this::report)
+        .anyMatch(report -> report != null && report.getRooted());
   }
 
   /** Whether the shard would go on if that node left it. */
