@@ -359,3 +359,99 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 75.4 | [The root's split could stay pending](75.4-roots-split-stayed-pending.md) |
 | 75.5 | [# A shard of crowded conversations never split](75.5-crowded-shard-never-split.md) |
 | 69.7 | [A lent key was held against the host](69.7-lent-key-blamed-on-the-host.md) |
+| U3 | [a forgotten history that had no name for the new era won](U3-forgotten-history-without-a-name.md) |
+| U10 | [Links went back with an overridden root](U10-links-go-back-with-the-root.md) |
+| U11 | [An expired token's sockets went on, and a wrong date ended tokens for good](U11-expiry-without-the-root.md) |
+| U12 | [A restore without old data gives ended access back](U12-restore-without-old-data.md) |
+| U37 | [An owner who was invited during an empty start was called unknown](U37-owner-invited-during-an-empty-start.md) |
+| 40.6, again | [Keys went nowhere after any dialog but the link's](40.6-keys-after-any-dialog.md) |
+| 80.1, 80.13 and 82.15 | [What a restore left behind was taken for the domain's](80.1-left-behind-folders.md) |
+| 80.2 | [Empty replacements founded a second domain](80.2-founding-on-command.md) |
+| 80.3 | [A log entry that was applied again found later rows](80.3-replay-reads-the-future.md) |
+| 80.4 and 80.5 | [Files were given up for good](80.4-files-given-up.md) |
+| 80.6 | [A restored follower did not borrow a retired host's history](80.6-loan-of-a-retired-host.md) |
+| 80.7 | [`backup --verify` passed a chain that `restore` refused](80.7-verified-chain-that-restore-refuses.md) |
+| 80.8 | [`replace-node` and `may-stop` believed an emptied node](80.8-emptied-nodes-map.md) |
+| 80.9 | [During a split, a zip left out files that the server had](80.9-zip-without-its-files.md) |
+| 80.10 | [Behind nginx, a cut zip passed for whole](80.10-cut-zip.md) |
+| 80.11 | [A restore brought back a lifted block, which made a reader leave](80.11-restored-block-makes-a-reader-leave.md) |
+| 80.12 | [A restore that was given up or repeated ended hooks](80.12-abandoned-or-repeated-restore.md) |
+| 80.14 | [A recovery ended before the directory was read](80.14-recovery-before-the-directory.md) |
+| 80.15, 82.14 and 81.16 | [Maps of other origins](80.15-maps-of-other-origins.md) |
+| 81.1 | [An address that the user info calls unverified got an account](81.1-unverified-address.md) |
+| 81.2 | [Entra ID's query for a manager failed](81.2-managers-query.md) |
+| 81.3 | [A linked person could not sign in without the user info](81.3-user-info-that-fails.md) |
+| 81.4 | [Dismissing an invitation made a removed person the only owner](81.4-dismissal-makes-a-removed-person-owner.md) |
+| 81.5 | [A node that woke applied calls that had been given up](81.5-calls-that-were-given-up.md) |
+| 81.6 and U9 | [Calls that end access returned before every shard had them](81.6-answers-before-every-shard.md) |
+| 81.7 | [A deactivation missed the account to which a link had moved](81.7-deactivation-after-a-moved-link.md) |
+| 81.8 | [After a refused creation, the Java client invited to the old conversation](81.8-invitation-after-a-refused-creation.md) |
+| 81.9 | [A push was delivered after access had ended](81.9-push-after-access-ended.md) |
+| 81.10 | [Over a socket, a token for one conversation created and set `parent`](81.10-scoped-token-over-a-socket.md) |
+| 81.11 | [A private reply took in someone from outside its parent, over HTTP](81.11-private-reply-takes-an-outsider.md) |
+| 81.12 | [A block did nothing, undid a friend's invitation, or named what it hid](81.12-blocks-miss-overreach-and-leak.md) |
+| 81.13 | [An overlapping repeat of a change of password got 409](81.13-overlapping-password-changes.md) |
+| 81.14 | [Accepting a new root revived the retired one](81.14-retired-root-revived.md) |
+| 81.15 | [SCIM gave a guest a member's account](81.15-guest-gets-a-members-account.md) |
+| 81.16 | [A restore let a disabled person sign on again](81.16-disabled-person-signs-on-after-a-restore.md) |
+| 81.17 | [SCIM forgot a deactivation, and erased a name](81.17-what-scim-forgot.md) |
+| 81.18 | [A takeover was refused although the only owner showed as disabled](81.18-takeover-refused-beside-a-disabled-owner.md) |
+| 82.1 | [One cut link between two leaders stopped federation](82.1-parted-leaders-stopped-federation.md) |
+| 82.2 | [A node without the relay was given the lead again and again](82.2-a-node-without-the-relay-kept-leading.md) |
+| 82.3 | [A large conversation never opened at a node without its shard](82.3-a-large-document-never-crossed.md) |
+| 82.4 | [Uploads filled a sibling's disk](82.4-uploads-fill-a-siblings-disk.md) |
+| 82.5 | [A watcher was kept at a node that could not reach a shard](82.5-a-watcher-missed-a-shard.md) |
+| 82.6 | [One failed sync in a split ended the process](82.6-failed-sync-in-a-split.md) |
+| 82.7 | [Files never crossed a slow link, and a silent host held up all others](82.7-files-and-slow-peers.md) |
+| 82.8 | [A split during a backup kept its space](82.8-split-beside-a-backup.md) |
+| 82.9 | [`status --wait` called renamed nodes down](82.9-renamed-nodes.md) |
+| 82.10 | [One legal conversation ended nodes with little memory](82.10-a-legal-conversation-ended-small-nodes.md) |
+| 82.11 | [Each shard kept its last large document](82.11-each-shard-kept-a-large-document.md) |
+| 82.12 | [One account's resumes ended a node](82.12-resumes-ended-a-node.md) |
+| 82.13 | [A node that died during a move of its shard was never replaced](82.13-a-stuck-move-blocked-a-repair.md) |
+| 82.16 | [On unequal nodes, a shard changed its leader for ever](82.16-leaders-never-came-to-rest.md) |
+| 82.17 | [In a split domain, one account could shut others out](82.17-shares-were-counted-for-each-shard.md) |
+| 82.18 | [Downloads and uploads were cut below every limit](82.18-transfers-that-were-cut.md) |
+| 82.19 | [Four faults raised no alert](82.19-faults-without-an-alert.md) |
+| 82.20 | [`directory join` ignored the trust store that it asked for](82.20-directory-trust-store.md) |
+| 83.1 | [A hook answered `ok`, and dropped rich text's emoji, people and dates](83.1-hook-drops-rich-text.md) |
+| 83.2 | [A hook's styles took characters out of links and code](83.2-hook-cuts-links-and-code.md) |
+| 83.3 | [A Markdown link around a picture lost its address](83.3-link-around-a-picture.md) |
+| 83.4 | [A quoted numbered list merged with the next](83.4-quoted-list-merges.md) |
+| 83.5 | [The limit on invitations broke programs](83.5-invitation-limit-breaks-programs.md) |
+| 83.7 | [The @ menu offered nobody after a vowel sign or an apostrophe](83.7-menu-of-mentions.md) |
+| 83.8 | [A hook refused real line breaks, and multipart forms](83.8-hook-refuses-scripts-bodies.md) |
+| 83.9 | [A retyped mention read "@carol" and called Bob](83.9-mention-called-someone-else.md) |
+| 83.10 | [Files that were cut and pasted, or added offline, were dropped under "Saved"](83.10-cut-files-did-not-come-back.md) |
+| 83.11 | [A late upload revived a deleted message, stood in the wrong order, or garbled a composition](83.11-late-uploads.md) |
+| 83.12 | [An unread mention vanished from the inbox, and a deleted one came back](83.12-mentions-vanish-and-come-back.md) |
+| 83.13 | [The repeat of a saved successor got 404](83.13-successors-repeat-is-not-found.md) |
+| 83.14 | [The Continue dialog misstated what is copied, and hid that a successor exists](83.14-continue-dialog.md) |
+| 83.15 | [Muting archived a conversation again](83.15-muting-archives-again.md) |
+| 83.16 | [Smaller faults of the screens](83.16-small-faults-of-the-screens.md) |
+| 83.17 | [A code fence, a correction or an undo deleted a saved file](83.17-typing-deleted-a-file.md) |
+| 83.18 | [The page said "Saved" after a file was refused, or vanished with the sign-in](83.18-saved-without-its-file.md) |
+| 83.19 | [The next key replaced someone's saved addition to the title](83.19-next-key-replaced-a-title.md) |
+| 84 | [The test of a killed restore raced with its end](84-killed-restore.md) |
+| 84 | [A domain that was listed again got no loan](84-loan-after-a-return-to-the-directory.md) |
+| 84 | [The case of a stopped tab could not open its second tab](84-stopped-tab-case.md) |
+| 85.1, 85.2, 85.4, 85.5, 86.1, 87.7 | [A successor took the wrong people, and its keys and repeats went wrong](85.1-successors-people-keys-and-repeats.md) |
+| 85.3, 85.6 and 87.3 | [Three ways in which a push was dropped](85.3-pushes-that-were-dropped.md) |
+| 86.2 | [Files from before an upgrade were not found after it](86.2-files-from-before-an-upgrade.md) |
+| 86.3 | [A restored host paid for its own files from a peer's quota](86.3-own-files-from-a-peers-quota.md) |
+| 86.4 | [`restore` ran out of memory on the files in an old log](86.4-restore-and-old-uploads.md) |
+| 86.5 | [An operator's export was called live without asking the host](86.5-export-called-live.md) |
+| 87.1, 87.2 | [A host's fast clock misled a restored domain about invitations](87.1-hosts-fast-clock-misleads-a-restored-domain.md) |
+| 87.4 | [A delta after a lost one was deferred for as long as its connection lasted](87.4-a-delta-after-a-lost-one-was-deferred-for-ever.md) |
+| 87.8 | [A restore that lost nothing shuffled the host's inboxes](87.8-restore-shuffles-inboxes.md) |
+| 88.1 | [Two titles typed key by key were mixed](88.1-titles-typed-in-turn-were-mixed.md) |
+| 88.2 | [A conversion in the title was saved with the wrong end](88.2-conversion-in-the-title.md) |
+| 88.3 | [Deleting a message cancelled an upload in another conversation](88.3-deletion-cancelled-another-upload.md) |
+| 88.4 | [Enter after a quoted name mentioned it](88.4-enter-after-a-quoted-name.md) |
+| 89.1 | [Two wrong folders made the right node set its shard aside](89.1-the-right-node-set-its-shard-aside.md) |
+| 90.1 to 90.5 | [What the fixes of access left or caused](90-after-the-fixes-of-access.md) |
+| Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
+| Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |
+| Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |
+| Seed 31004013 | [a root from before the split served beside its own shards](seed-31004013-old-roots-without-an-override.md) |
+| Seed 31004302 | [after an override, accounts lost all their conversations](seed-31004302-accounts-created-twice.md) |
