@@ -35,6 +35,7 @@ class LaggingKeyTimeTest {
   private final OpenConversation alice;
 
   LaggingKeyTimeTest() {
+    federation.domains().forEach(SimulatedDomain::found);
     powerCycle(ofDays(1));
     federation.account(BOB);
     alice = federation.user("alice@a.test").create("pad", ">", List.of(BOB));

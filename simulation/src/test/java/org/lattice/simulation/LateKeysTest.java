@@ -14,6 +14,7 @@ import org.lattice.trust.testing.TestFederation;
 class LateKeysTest extends Story {
   @Test
   void itDoesNotGoOnLeading() {
+    federation.domain(B).found();
     // The same seed makes the same roots and first keys, and this copy is never changed.
     var oldFiles = new TestFederation(1, federation.trust().keyring(B).own().issuedMillis());
     List.of(A, B, C).forEach(oldFiles::keyring);

@@ -558,6 +558,7 @@ class RestoredAccessTest {
       MoreFiles.deleteRecursively(node.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
       node.process().start();
     }
+    domain.nodes().getFirst().found();
     for (LocalNode node : domain.nodes()) {
       node.awaitReady();
     }
