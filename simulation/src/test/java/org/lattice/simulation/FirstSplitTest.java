@@ -26,6 +26,36 @@ class FirstSplitTest extends Story {
   }
 
   @Test
+  void itBeginsThoughAnotherChangeOfTheMapComesFirst() {
+    federation.enrol(ALICE);
+    converge();
+    SimulatedNode leader = federation.domain(A).leader();
+    Services root = requireNonNull(leader.domain().services());
+
+    var _ = root.changeMap((map, _) -> map);
+    var begun = root.splitOff(0, 2);
+
+    federation.await("it is answered", begun::isDone);
+    assertThat(begun).isCompletedWithValue(true);
+    federation.await("it is split", () -> leader.shards().map().shards().size() == 2);
+  }
+
+  @Test
+  void ofTwoThatAreAskedForAtOnceOneBegins() {
+    federation.enrol(ALICE);
+    converge();
+    Services root = requireNonNull(federation.domain(A).leader().domain().services());
+
+    var first = root.splitOff(0, 2);
+    var second = root.splitOff(0, 2);
+    federation.runFor(ofSeconds(10));
+
+    assertThat(first).isCompletedWithValue(true);
+    assertThat(second.exceptionally(_ -> false)).isCompletedWithValue(false);
+    assertThat(federation.domain(A).leader().shards().map().shards()).hasSize(2);
+  }
+
+  @Test
   void itEndsThoughTheLeaderForksWhileItWritesAnotherChangeOfTheMap() {
     federation.enrol(ALICE);
     converge();

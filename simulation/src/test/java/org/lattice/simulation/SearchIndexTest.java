@@ -142,17 +142,14 @@ class SearchIndexTest extends CallStory {
     type(alice, " needle");
     settle();
     SimulatedNode node = nodeOf(BOB);
-    node.kill();
-    Directory files = node.index(0);
-    for (String name : Arrays.stream(files.listAll()).filter(one -> one.matches(names)).toList()) {
-      if (fate.equals("damaged")) {
-        damage(files, name, 0);
-      } else {
-        files.deleteFile(name);
-      }
-    }
 
-    restart(node);
+    spoilAndRestart(node, fate, names);
+    expectTheNeedle(node);
+
+    // What the log applies again is indexed again, so only a flushed store gives an exact count.
+    await(node.domain().operator().flush());
+    node.storage().store().flush();
+    spoilAndRestart(node, fate, names);
 
     expectTheNeedle(node);
     assertThat(count(node, "indexed_texts")).isEqualTo(2);
@@ -267,6 +264,19 @@ class SearchIndexTest extends CallStory {
     settle();
     assertThat(find(node, address, "needle")).containsExactly(PAD);
     assertThat(isLoaded(node, HAY)).isFalse();
+  }
+
+  private void spoilAndRestart(SimulatedNode node, String fate, String names) throws IOException {
+    node.kill();
+    Directory files = node.index(0);
+    for (String name : Arrays.stream(files.listAll()).filter(one -> one.matches(names)).toList()) {
+      if (fate.equals("damaged")) {
+        damage(files, name, 0);
+      } else {
+        files.deleteFile(name);
+      }
+    }
+    restart(node);
   }
 
   private static void damage(Directory files, String name, int percent) throws IOException {

@@ -246,7 +246,7 @@ public final class Services {
 
   /** See {@link Splitter#splitOff}. */
   public CompletableFuture<Boolean> splitOff(int shard, int parts) {
-    return calls.read(() -> true).thenCompose(_ -> splitter.splitOff(shard, parts));
+    return calls.read(() -> true).thenCompose(_ -> splitter.insistOnSplit(shard, parts));
   }
 
   /** At the root: changes the map as it is after a barrier, and completes with the result. */

@@ -2,6 +2,7 @@ package org.lattice.domain.split;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.Method;
+import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
@@ -41,6 +43,7 @@ public final class Splitter {
   private final MapLog log;
   private final Loop loop;
   private final Ledger ledger;
+  private final PendingCalls calls;
   private final Leadership leadership;
   private final ShardCalls shards;
   private final List<RelayPort> relays;
@@ -55,6 +58,7 @@ public final class Splitter {
     this.log = log;
     this.loop = parts.loop();
     this.ledger = parts.ledger();
+    this.calls = parts.calls();
     this.leadership = parts.leadership();
     this.shards = parts.shards();
     this.lookAgain = new Alarm(loop, this::carryOn);
@@ -62,9 +66,26 @@ public final class Splitter {
     log.listen(this::carryOn);
   }
 
+  /** As {@link #splitOff}, but it gives way only to another split. */
+  public CompletableFuture<Boolean> insistOnSplit(int number, int parts) {
+    int before = log.map().shards().size();
+    return splitOff(number, parts)
+        .thenCompose(
+            begun ->
+                begun
+                    ? completedFuture(true)
+                    : calls
+                        .read(log::map)
+                        .thenCompose(
+                            map ->
+                                map.pending() == null && map.shards().size() == before
+                                    ? insistOnSplit(number, parts)
+                                    : completedFuture(false)));
+  }
+
   /**
-   * At the root, after a barrier. Completes once the split is pending, with whether it is this one:
-   * another call may have come first.
+   * At the root, after a barrier. Completes once the split is pending, or with false if another
+   * change of the map came first.
    */
   public CompletableFuture<Boolean> splitOff(int number, int parts) {
     ShardMap map = log.map();

@@ -31,6 +31,11 @@ public final class Forwarding implements Tunnels.Owner {
   /** To the root, to a shard, and once more if that has just moved. */
   private static final int MOST_HOPS = 3;
 
+  /** The node that served a shard has gone, or its copy has moved, and another is being found. */
+  private static final long PATIENCE_NANOS = SECOND;
+
+  private static final long LOOK_NANOS = SECOND / 50;
+
   private static final int MOST_FETCHED_BYTES = 15 << 20;
 
   /** What a waiting request takes besides its body. */
@@ -104,17 +109,37 @@ public final class Forwarding implements Tunnels.Owner {
   }
 
   private CompletableFuture<Response> pass(Request request, int shard, Asking.Head head) {
-    OptionalInt node = copies.elsewhere(shard);
-    if (node.isEmpty() || head.getHops() > MOST_HOPS) {
-      throw HttpException.unavailable("shard " + shard + ": no copy serves");
+    if (head.getHops() > MOST_HOPS) {
+      throw unserved(shard);
     }
     Pool.Claim claim = waiting.claim(Addresses.network(request.source()), _ -> {});
     if (!head.getOperator() && !claim.tryAdd((long) REQUEST_BYTES + request.bodyBytes())) {
       throw HttpException.unavailable("Too many calls wait for other nodes.");
     }
-    Tunnel tunnel = tunnels.open(Mesh.address(node.getAsInt(), PART));
-    return new ForwardedCall(loop, tunnel, request)
-        .start(head)
+    return nodeOf(shard, loop.nanos() + PATIENCE_NANOS)
+        .thenCompose(
+            node -> {
+              request.requireRecent();
+              Tunnel tunnel = tunnels.open(Mesh.address(node, PART));
+              return new ForwardedCall(loop, tunnel, request).start(head);
+            })
         .whenComplete((_, _) -> claim.set(0));
+  }
+
+  private CompletableFuture<Integer> nodeOf(int shard, long endNanos) {
+    OptionalInt node = copies.elsewhere(shard);
+    if (node.isPresent()) {
+      return CompletableFuture.completedFuture(node.getAsInt());
+    }
+    if (loop.nanos() - endNanos >= 0) {
+      return CompletableFuture.failedFuture(unserved(shard));
+    }
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    loop.schedule(LOOK_NANOS, () -> pause.complete(null));
+    return pause.thenCompose(_ -> nodeOf(shard, endNanos));
+  }
+
+  private static HttpException unserved(int shard) {
+    return HttpException.unavailable("shard " + shard + ": no copy serves");
   }
 }

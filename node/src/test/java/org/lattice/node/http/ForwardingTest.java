@@ -43,6 +43,7 @@ class ForwardingTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final AtomicLong written = new AtomicLong();
   private final CompletableFuture<Void> writerStopped = new CompletableFuture<>();
+  private final AtomicLong looksInVain = new AtomicLong();
   private volatile boolean cut;
 
   ForwardingTest() throws IOException {}
@@ -84,6 +85,17 @@ class ForwardingTest {
     assertThat(response.statusCode()).isEqualTo(201);
     assertThat(response.headers().firstValue("ETag")).hasValue("seven");
     assertThat(response.body()).isEqualTo("[\"7\",\"café\",\"ann.x\",\"192.0.2.9\",4194304]");
+  }
+
+  @Test
+  void aCallWaitsWhileAnotherNodeIsBeingFoundButNotForEver() throws Exception {
+    route("GET", "/found", _ -> Response.empty(204).now());
+
+    looksInVain.set(1);
+    assertThat(raw("GET /found HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 204");
+
+    looksInVain.set(Long.MAX_VALUE);
+    assertThat(raw("GET /found HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 503");
   }
 
   @Test
@@ -291,7 +303,7 @@ class ForwardingTest {
 
     @Override
     public OptionalInt elsewhere(int shard) {
-      return OptionalInt.of(1 - number);
+      return looksInVain.getAndDecrement() > 0 ? OptionalInt.empty() : OptionalInt.of(1 - number);
     }
   }
 }
