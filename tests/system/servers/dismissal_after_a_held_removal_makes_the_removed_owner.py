@@ -7,8 +7,6 @@ Right: Ann stays out. Wrong: she is the only owner, and reads on.
 It is played twice: with no fault over a link of 150 ms, and with beta briefly cut off.
 
 --control: Bob dismisses it only after Bea's removal is saved.
-
-Tags: known issue
 """
 
 import time

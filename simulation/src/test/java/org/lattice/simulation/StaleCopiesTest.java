@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,7 @@ import org.lattice.domain.program.People;
 
 /** Bob's calls go by a copy that lacks the host's latest changes of participants. */
 class StaleCopiesTest extends CallStory {
+  private static final String BEA = "bea@b.test";
   private static final String REPLY = "b.test/aside";
 
   @Test
@@ -30,6 +32,25 @@ class StaleCopiesTest extends CallStory {
     assertThat(answer(byBob("again", PAD, leave))).isEqualTo("ok");
     assertThat(answer(byBob("again", PAD, leave))).isEqualTo("ok");
     assertThat(roles(ANN)).isEqualTo(Map.of(ANN, Role.OWNER));
+  }
+
+  @Test
+  void aDismissalPassesOverSomeoneWhoseRemovalIsHeld() {
+    save(new Op.SetParticipant(BOB, Role.OWNER));
+    save(new Op.SetParticipant(ALICE, Role.EDITOR));
+
+    assertThat(behindHeldRemovalOf(ALICE, new Op.RemoveParticipant(BOB))).isEqualTo("ok");
+
+    assertThat(roles(ANN)).containsOnlyKeys(ANN, BEA).containsValue(Role.OWNER);
+  }
+
+  @Test
+  void aChangeOfRoleDoesNotUndoAColleaguesHeldRemoval() {
+    Op lower = new Op.SetParticipant(ANN, Role.READER);
+
+    assertThat(behindHeldRemovalOf(ANN, lower)).isEqualTo("removed");
+
+    assertThat(roles(ALICE)).doesNotContainKey(ANN);
   }
 
   @Test
@@ -103,6 +124,19 @@ class StaleCopiesTest extends CallStory {
     save(new Op.RemoveParticipant(removed));
     String answer = answer(bob.apply(conversation, new Change.Plain(List.of(op))));
     federation.runFor(ofSeconds(5));
+    return answer;
+  }
+
+  private String behindHeldRemovalOf(String removed, Op op) {
+    federation.account(BEA);
+    save(new Op.SetParticipant(BEA, Role.EDITOR));
+    setRelay(500, 100);
+    federation.runFor(ofSeconds(10));
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(removed)));
+    var beas = write(BEA, "removal").apply(PAD, removal);
+    federation.runFor(ofMillis(100));
+    String answer = answer(byBob("behind", PAD, op));
+    assertThat(answer(beas)).isEqualTo("ok");
     return answer;
   }
 

@@ -11,7 +11,6 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
-import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 
@@ -50,7 +49,7 @@ public final class Dismissals {
     List<String> others =
         document.participants().keySet().stream()
             .filter(other -> !other.equals(address) && !document.absent().containsKey(other))
-            .filter(other -> !Access.isLeaving(copy, other))
+            .filter(other -> copy.outbox().removersOf(other).isEmpty())
             .toList();
     if (document.role(address) != Role.OWNER || others.isEmpty() || hasWritten(address)) {
       return ops;

@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.platform.Store;
 
@@ -81,6 +84,16 @@ public final class Outbox {
   public @Nullable Delta find(WriterId writer, long number) {
     HeldRun run = runs.get(writer);
     return run == null ? null : run.deltas.get(number);
+  }
+
+  /** The authors of the removals of a participant that are held here. */
+  public Set<String> removersOf(String address) {
+    Op removal = new Op.RemoveParticipant(address);
+    return writers().stream()
+        .filter(
+            writer -> after(writer, 0).stream().anyMatch(delta -> delta.ops().contains(removal)))
+        .map(WriterId::author)
+        .collect(toSet());
   }
 
   /** Whether the author's deltas here weigh less than this. */

@@ -3,13 +3,10 @@ package org.lattice.domain.program;
 import java.util.List;
 import java.util.stream.Stream;
 import org.lattice.document.Conversation;
-import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
-import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Outbox;
 
 /** Keeps a write that changes a role from adding someone whose removal this copy has yet to get. */
 final class RoleMarks {
@@ -27,23 +24,16 @@ final class RoleMarks {
         : ops;
   }
 
-  /** Giving someone the role that they are listed with can only be meant as an invitation. */
-  static boolean isDue(Ledger ledger, Conversation document, Op first) {
+  /**
+   * Giving someone the role that they are listed with can only be meant as an invitation. So can
+   * giving one to someone whom the author has just removed.
+   */
+  static boolean isDue(Ledger ledger, Conversation document, Op first, String author) {
     return ledger.format() >= FIRST_FORMAT
         && RoleChangeMark.fits(document)
         && first instanceof Op.SetParticipant(String address, Role role)
         && document.role(address) != null
         && document.role(address) != role
-        && !holdsRemoval(ledger.conversation(document.id()).outbox(), address);
-  }
-
-  private static boolean holdsRemoval(Outbox outbox, String address) {
-    for (WriterId writer : outbox.writers()) {
-      Delta last = outbox.find(writer, outbox.lastNumber(writer));
-      if (last != null && last.ops().contains(new Op.RemoveParticipant(address))) {
-        return true;
-      }
-    }
-    return false;
+        && !ledger.conversation(document.id()).outbox().removersOf(address).contains(author);
   }
 }

@@ -460,7 +460,8 @@ public final class Write {
     if (marked.equals(ops)) {
       return List.of(plain);
     }
-    boolean isDue = RoleMarks.isDue(services.ledger(), document, anchored.getFirst());
+    boolean isDue =
+        RoleMarks.isDue(services.ledger(), document, anchored.getFirst(), caller.address());
     try {
       return Stream.of(isDue ? marked : anchored, marked, anchored, ops)
           .distinct()
