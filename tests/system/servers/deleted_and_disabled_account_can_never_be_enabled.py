@@ -8,8 +8,6 @@ Wrong: `enable` answers 409 until the directory sends `active: true`. But her ol
 a new user gets 409 because the account is disabled.
 
 --control: the operator does not disable her too.
-
-Tags: known issue
 """
 
 from typing import Any

@@ -7,8 +7,6 @@ taken for given up.
 Right: 204. Wrong: 503 "waited too long", twice, and no account is made.
 
 --control: the nodes are no distance apart.
-
-Tags: known issue
 """
 
 import contextlib

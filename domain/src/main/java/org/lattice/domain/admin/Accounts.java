@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +117,24 @@ public final class Accounts {
     return domain.read(services -> account(services, name));
   }
 
+  /** By name, for those that have a password. */
+  public CompletableFuture<Map<String, String>> passwordHashes(List<String> names) {
+    Map<String, String> hashes = new HashMap<>();
+    Iterator<String> left = names.iterator();
+    return domain.readInSteps(
+        (services, result) -> {
+          Iterators.limit(left, ACCOUNTS_PER_STEP)
+              .forEachRemaining(
+                  name ->
+                      account(services, name)
+                          .map(Account::passwordHash)
+                          .ifPresent(hash -> hashes.put(name, hash)));
+          if (!left.hasNext()) {
+            result.complete(hashes);
+          }
+        });
+  }
+
   /** In order of name. */
   public CompletableFuture<List<Account>> list(String after, int limit) {
     int most = Math.min(limit, MOST_PER_CALL);
@@ -193,16 +214,21 @@ public final class Accounts {
 
   /**
    * So does this. The account then needs a new password or token: the old ones stay ended. Someone
-   * who has also left stays out, and the call fails.
+   * who has also left stays out, and the call fails, as long as the directory can reach the
+   * account.
    */
   public CompletableFuture<Void> enable(String name) {
     return update(
-            name, row -> row.clearLock().setDisabled(row.getLeft()).setDeactivated(row.getLeft()))
+            name,
+            row -> {
+              boolean left = row.getLeft() && (row.hasIdentity() || !row.getResource().isEmpty());
+              return row.clearLock().setLeft(left).setDisabled(left).setDeactivated(left);
+            })
         .thenAccept(
             row -> {
               if (row.getDisabled()) {
                 throw new AccountConflictException(
-                    "The directory has deactivated %s, who stays disabled until it sends active: true."
+                    "The directory has deactivated %s, who stays disabled until it sends active: true. If it has deleted them, you can unlink the account instead."
                         .formatted(name));
               }
             });

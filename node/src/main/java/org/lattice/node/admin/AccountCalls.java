@@ -101,8 +101,15 @@ final class AccountCalls {
       }
     }
     accounts.lists().check(withoutPasswords(given));
+    // Tokens end when the hash changes, so a list that comes again must not get new salts.
+    CompletableFuture<Map<String, String>> known =
+        accounts.passwordHashes(
+            given.stream()
+                .filter(account -> account.password() != null && keepTokens == UNLESS_CHANGED)
+                .map(Admin.NewAccount::name)
+                .toList());
     // One after another, so that users' sign-ins get their turns in between.
-    CompletableFuture<?> done = completedFuture(true);
+    CompletableFuture<?> done = known;
     for (Admin.NewAccount account : given) {
       String password = account.password();
       done =
@@ -110,7 +117,8 @@ final class AccountCalls {
                   _ ->
                       password == null
                           ? completedFuture(null)
-                          : hash(request, account.name(), password, keepTokens))
+                          : request.allowingFor(
+                              passwords.hashUnlessSame(password, known.join().get(account.name()))))
               .thenAccept(
                   hash ->
                       hashed.add(
@@ -119,20 +127,6 @@ final class AccountCalls {
     }
     return done.thenCompose(
         _ -> accountsFor(request).lists().put(hashed, keepTokens == 1, newTokens));
-  }
-
-  /** Tokens end when the hash changes, so a list that comes again must not get new salts. */
-  private CompletableFuture<String> hash(
-      Request request, String name, String password, long keepTokens) {
-    return keepTokens != UNLESS_CHANGED
-        ? request.allowingFor(passwords.hash(password))
-        : accounts
-            .find(name)
-            .thenCompose(
-                account ->
-                    request.allowingFor(
-                        passwords.hashUnlessSame(
-                            password, account.map(Accounts.Account::passwordHash).orElse(null))));
   }
 
   CompletableFuture<Response> endInvalidTokens(Request request) {
