@@ -7,10 +7,12 @@ import static org.lattice.domain.budget.InvitationCounts.MOST_FOR_ONE;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountLists;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
@@ -53,6 +55,23 @@ class InvitationLimitTest extends CallStory {
   }
 
   @Test
+  void aProgramWithPatsOwnTokenIsLimitedOnlyOutsideTheDomain() {
+    token = await(makeToken(null));
+    for (int n = 0; n < MOST_FOR_ONE; n++) {
+      assertThat(answer(invite(2 * n, ANN))).isEqualTo("ok");
+      assertThat(answer(invite(2 * n + 1, BOB))).isEqualTo("ok");
+    }
+
+    assertThat(answer(invite(2 * MOST_FOR_ONE, ANN))).isEqualTo("ok");
+    assertThat(answer(invite(2 * MOST_FOR_ONE + 1, BOB))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void aSignInCannotBeMadeToPassForTheOperatorsToken() {
+    assertThat(answer(makeToken(token.substring("pat.".length())))).isEqualTo("bad_request");
+  }
+
+  @Test
   void callsThroughAllNodesAtOnceShareOneLimit() {
     var calls = IntStream.range(0, MOST_FOR_ONE + 4).mapToObj(this::invite).toList();
 
@@ -77,11 +96,23 @@ class InvitationLimitTest extends CallStory {
     assertThat(answer(invite(MOST_FOR_ONE * nodes.size()))).isEqualTo(REFUSED);
   }
 
-  /** The number chooses the node, and is the key. */
+  private CompletableFuture<String> makeToken(@Nullable String secret) {
+    AccountTokens tokens =
+        federation.domain(A).leader().domain().accounts().bearing(token).tokens();
+    return tokens
+        .authenticate(token)
+        .thenCompose(pat -> tokens.issue(pat.orElseThrow(), "alerts", secret, TokenLimits.NONE));
+  }
+
   private CompletableFuture<Outcome> invite(int number) {
+    return invite(number, BOB);
+  }
+
+  /** The number chooses the node, and is the key. */
+  private CompletableFuture<Outcome> invite(int number, String guest) {
     SimulatedNode node = nodes.get(number % nodes.size());
     var caller = new Write.Caller("pat@a.test", token, "key " + number, 60_000);
     return new Write(node.domain(), node.process(), caller)
-        .create(A + "/spam" + number, List.of(new Op.SetParticipant(BOB, Role.EDITOR)));
+        .create(A + "/spam" + number, List.of(new Op.SetParticipant(guest, Role.EDITOR)));
   }
 }

@@ -115,6 +115,9 @@ public final class AccountTokens {
     checkArgument(
         earlier == null || TokenLimits.of(earlier).equals(limits),
         "that secret's token has other limits: choose another");
+    checkArgument(
+        earlier == null || !earlier.getLabel().equals(SIGN_IN) || label.equals(SIGN_IN),
+        "that secret is a sign-in's: choose another");
     if (!accounts.actsForOperator() && earlier == null) {
       if (list(change.unguarded(), name).size() >= MOST_TOKENS) {
         throw new TooManyTokensException();

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.account.AccountRows;
@@ -81,13 +82,13 @@ public final class Strangers {
 
   /** An operator who issues a token answers for the program that bears it. */
   private boolean isExempt(String address, ByteString tokenKey) {
-    AccountRows rows = new AccountRows(ledger.store());
-    AccountRow account = rows.at(address);
-    TokenRow token = rows.token(tokenKey);
-    return account.getExempt()
-        || (account.getTokensMade() == 0
-            && token != null
-            && !token.getLabel().equals(Tokens.SIGN_IN));
+    AccountRow account = new AccountRows(ledger.store()).at(address);
+    return account.getExempt() || (account.getTokensMade() == 0 && isProgram(tokenKey));
+  }
+
+  private boolean isProgram(ByteString tokenKey) {
+    TokenRow token = new AccountRows(ledger.store()).token(tokenKey);
+    return token != null && !token.getLabel().equals(Tokens.SIGN_IN);
   }
 
   /** A change of role counts too: by the time that it is ordered, the guest may have gone. */
@@ -107,13 +108,15 @@ public final class Strangers {
 
   /** For one writer's deltas, in order. */
   final class Check {
+    private final ByteString tokenKey;
     private final Runnable retry;
 
     private boolean asking;
     private long refusedNumber;
     private List<String> over = List.of();
 
-    Check(Runnable retry) {
+    Check(ByteString tokenKey, Runnable retry) {
+      this.tokenKey = tokenKey;
       this.retry = retry;
     }
 
@@ -126,6 +129,9 @@ public final class Strangers {
         if (set != null && !isRetreat(document, set, delta)) {
           guests.add(set.address());
         }
+      }
+      if (isProgram(tokenKey)) {
+        guests.removeIf(guest -> Names.isAt(guest, ledger.domain()));
       }
       String occasion = document.id() + " " + delta.writer().id() + " " + delta.number();
       Inviting wish =

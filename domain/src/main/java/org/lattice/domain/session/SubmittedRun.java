@@ -441,7 +441,7 @@ final class SubmittedRun {
   /** Otherwise it waits, and is refused once the writer's earlier deltas are saved. */
   private boolean mayInvite(Delta delta, Conversation document) {
     if (invitations == null) {
-      invitations = quotas.strangers.new Check(parts.loop().guard(this::pump));
+      invitations = quotas.strangers.new Check(session.tokenKey(), parts.loop().guard(this::pump));
     }
     if (invitations.admits(document, delta)) {
       return true;
