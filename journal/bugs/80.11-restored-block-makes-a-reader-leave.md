@@ -4,8 +4,8 @@
 
 **Cause.** History that came back was judged by the backup's blocks. Only someone who had written there since was spared.
 
-**Fix.** From format 5, blocks do not judge hosted history that is recovered, nor followed history that is dated before the restore.
+**Fix.** From format 5, a block that was lifted makes nobody leave over hosted history that is recovered, or followed history that is dated before the restore. At first no block did, which was [90.2](90.2-restore-shows-what-a-block-hid.md).
 
 **Test.** `BlockedInvitationsTest`.
 
-**Cost.** An invitation that a blocked person made while the domain was down is let in too: nothing tells it from one that was accepted. So is one that a host backdates. A host whose clock was fast by more than the outage lasted can still cause the departure.
+**Cost.** A host whose clock was fast by more than the outage lasted can still cause the departure.

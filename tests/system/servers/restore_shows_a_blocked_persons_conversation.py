@@ -7,8 +7,6 @@ is restored, with its old data at hand.
 Right: they stay hidden. Wrong: they are in her inbox, and she can read them.
 
 --control: beta is restarted instead.
-
-Tags: known issue
 """
 
 import time

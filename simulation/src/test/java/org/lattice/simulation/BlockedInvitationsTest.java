@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.BlockList;
@@ -71,6 +74,51 @@ class BlockedInvitationsTest extends CallStory {
     assertThat(answer(write(ANN, "more").create(A + "/more", List.of(INVITATION)))).isEqualTo("ok");
     federation.runFor(ofSeconds(15));
     assertThat(answer(reads(BOB).document(A + "/more", _ -> true))).isEqualTo("not_found");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false,not_found", "false,true,not_found", "true,true,ok"})
+  void aRestoreShowsALastOwnerOnlyWhatHeSawBefore(boolean lifted, boolean oldData, String read) {
+    block(0);
+    ByteString backup = backUp(B);
+    if (lifted) {
+      var _ = federation.domain(B).call(domain -> new BlockList(domain, BOB).remove(ANN));
+    }
+    List<Op> foisting =
+        List.of(new Op.SetParticipant(BOB, Role.OWNER), new Op.SetParticipant(ANN, Role.EDITOR));
+    assertThat(answer(write(ANN, "spam").create(SPAM, foisting))).isEqualTo("ok");
+    federation.runFor(ofSeconds(5));
+    assertThat(bobReads()).isEqualTo(read);
+
+    if (oldData) {
+      federation.domain(B).restoreOverOldData(backup);
+    } else {
+      federation.domain(B).restore(backup, 3);
+    }
+    federation.runFor(ofSeconds(30));
+
+    assertThat(copy().locals()).containsExactly(BOB);
+    assertThat(bobReads()).isEqualTo(read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockThatNeverEndedStopsAnInvitationFromTheOutage(boolean changedSinceBackup) {
+    block(0);
+    federation.runFor(ofSeconds(5));
+    ByteString backup = backUp(B);
+    if (changedSinceBackup) {
+      federation.account("bea@b.test");
+    }
+    federation.domain(B).nodes().forEach(SimulatedNode::kill);
+    invite();
+    federation.runFor(ofSeconds(5));
+
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(copy().version()).as("he has left").isEqualTo(2);
   }
 
   private void block(long nowMillis) {

@@ -91,8 +91,10 @@ final class Effects {
           locals = locals != null ? locals : new TreeSet<>(copy.locals);
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
-            if (isUnwanted(version, set.address(), orderedNow)) {
-              decline(rows, version, set.address(), locals.contains(set.address()));
+            if (isUnwanted(version, set.address())) {
+              boolean inHindsight = format >= 5 && !orderedNow && isFromBeforeRestore(version);
+              byte[] row = Blocks.declined(version.number(), inHindsight);
+              decline(rows, row, set.address(), locals.contains(set.address()));
             } else {
               forgetDecline(rows, set.address());
             }
@@ -149,12 +151,9 @@ final class Effects {
         && MentionRows.addedAgain(ledger.store(), address, copy.id()) == 0;
   }
 
-  private boolean isUnwanted(Version version, String address, boolean orderedNow) {
-    String inviter = version.writer().author();
-    return format < 5
-        ? Blocks.bars(ledger.store(), address, inviter, entryMillis)
-        : Blocks.bars(ledger.store(), address, inviter, Long.MAX_VALUE)
-            && (orderedNow || !isFromBeforeRestore(version));
+  private boolean isUnwanted(Version version, String address) {
+    long millis = format < 5 ? entryMillis : Long.MAX_VALUE;
+    return Blocks.bars(ledger.store(), address, version.writer().author(), millis);
   }
 
   /** It may have been accepted under blocks that the restore has lost. */
@@ -165,12 +164,12 @@ final class Effects {
   }
 
   /** A change of role by someone who is blocked neither declines nor undoes that. */
-  private void decline(Store.Batch rows, Version version, String address, boolean wasIn) {
+  private void decline(Store.Batch rows, byte[] row, String address, boolean wasIn) {
     if (!wasIn
         || ledger.invitations().predatesAccount(address, copy.id())
         // The host may refuse a departure that is based on an earlier version.
         || (format >= 5 && ledger.invitations().isDeclined(address, copy.id()))) {
-      rows.put(Keys.DECLINED.of(copy.id(), address), Longs.toByteArray(version.number()));
+      rows.put(Keys.DECLINED.of(copy.id(), address), row);
       Invitations.review(rows, address, copy.id(), index);
       copy.unbarred.remove(address);
       hasDeclined = true;

@@ -27,6 +27,7 @@ import org.lattice.protocol.Version;
  */
 public final class Invitations {
   private static final byte CREATED = Keys.CREATED.of()[0];
+  private static final byte DECLINED = Keys.DECLINED.of()[0];
   private static final byte AWAITED = Keys.AWAITED.of()[0];
 
   private final Store store;
@@ -194,10 +195,10 @@ public final class Invitations {
     return Stored.delete(Keys.AWAITED.of(conversation, address));
   }
 
-  /** Visits the address and the conversation of each such row. */
+  /** Visits the address and the conversation of each invitation that the command lets count. */
   public static void forEachArrived(Command command, BiConsumer<String, String> visitor) {
     for (Row row : command.getRows().getRowsList()) {
-      if (row.getKey().byteAt(0) == AWAITED) {
+      if (row.getKey().byteAt(0) == AWAITED || row.getKey().byteAt(0) == DECLINED) {
         byte[] key = row.getKey().toByteArray();
         visitor.accept(Keys.name(key, Keys.afterName(key, 1)), Keys.name(key, 1));
       }

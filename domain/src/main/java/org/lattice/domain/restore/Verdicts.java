@@ -3,6 +3,8 @@ package org.lattice.domain.restore;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.Blocks;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
@@ -37,7 +39,17 @@ final class Verdicts {
         var last = one.getLast().toBuilder().setInDoubt(!proven).build();
         change.write(EndedRoles.row(one.getConversation(), last, place));
       }
+      case BLOCK -> block(found.getBlock(), place, change);
       case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
+    }
+  }
+
+  /** The list stays as in the backup. This decides only the invitations that come back. */
+  private static void block(Withdrawal.Block found, long place, AccountChange change) {
+    byte[] key = found.getKey().toByteArray();
+    byte[] row = change.read(key);
+    if (row != null && Blocks.fate(row, place) != Withdrawal.Block.Fate.LIFTED) {
+      change.write(Stored.put(key, Stored.wrap(Blocks.withFate(row, found.getFate(), place))));
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -14,6 +15,7 @@ import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
@@ -71,6 +73,9 @@ final class WithdrawalSearch {
             id -> both.contains(ShardKey.of(id, domain)),
             one -> found.addWithdrawalsBuilder().setParticipant(one));
       }
+      if (shard == ShardMap.ROOT && old.shard() == ShardMap.ROOT) {
+        findBlocks(old, found);
+      }
       all.add(found.build());
     }
     if (shard == ShardMap.ROOT
@@ -89,7 +94,29 @@ final class WithdrawalSearch {
     if (isNews(old, found)) {
       findAccounts(old, name -> backedUp.find(name) != null, found);
     }
+    findBlocks(old, found);
     return found.build();
+  }
+
+  /** Data that ends just where the backup does is no news, but shows that the blocks stood. */
+  private void findBlocks(OldShard old, Findings.Builder found) {
+    boolean continues = old.whole() && old.epoch() == epoch && found.getEnd().getIndex() >= index;
+    if (!continues && !found.getLater()) {
+      return;
+    }
+    restored.scan(
+        Keys.BLOCKED.of(),
+        Keys.end(Keys.BLOCKED.of()),
+        (key, row) -> {
+          byte[] later = old.store().get(key);
+          var block = Withdrawal.Block.newBuilder().setKey(Stored.wrap(key));
+          if (later == null) {
+            found.addWithdrawalsBuilder().setBlock(block.setFate(Withdrawal.Block.Fate.LIFTED));
+          } else if (continues && Arrays.equals(row, later)) {
+            found.addWithdrawalsBuilder().setBlock(block.setFate(Withdrawal.Block.Fate.STOOD));
+          }
+          return true;
+        });
   }
 
   /**
