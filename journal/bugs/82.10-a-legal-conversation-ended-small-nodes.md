@@ -19,3 +19,13 @@ Making 192 MiB fit would need streamed saves, loads and snapshots.
 
 **Cost.** With 1.25 GiB a conversation holds 60 MiB, which is still all the plain text that the protocol allows. One small node lowers the whole domain's limit. From 4 GiB on, nothing changes.
 A leader that has never heard the small node does not know its limit. Edits to a conversation that was already larger wait until that node has more memory, or is removed. A node that shrinks with such edits still in its log must load the document to apply them.
+
+## What was left
+
+**Inboxes and searches missed what did not fit, and did not say so.** `Listing` swallowed the lack of room, so that the rest of an inbox would show. A page that meets such a conversation of its account is now `partial`, the app says why, and `status` names the conversation.
+Searching it in pieces lost: text follows only from the whole document. A node knows of one only once it has tried to read it.
+
+**Before `finish-upgrade`, a small host let a conversation grow until it could not read it.** A 0.4.0 node would ignore the limit in an `Order`. Meanwhile the leader (`Headroom`) counts the most that its deltas can add, and logs a refusal, which 0.4.0 applies too.
+It refuses only a writer's next delta, since a later one's refusal would replace an earlier one's. Letting such edits wait lost: the writer could not delete either. A leader that still runs 0.4.0 has no limit.
+
+**Tests.** `SmallHeapsTest`, in both formats.

@@ -65,7 +65,7 @@ export interface InboxQuery {
 export interface InboxPage {
   readonly conversations: readonly InboxEntry[];
   readonly next?: string | null;
-  /** Whether a search left out conversations that the server has yet to index. */
+  /** Whether the server left out what it has yet to index, or has too little memory for. */
   readonly partial?: boolean;
 }
 

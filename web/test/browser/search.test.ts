@@ -27,6 +27,6 @@ test("a search that left out old conversations says so", async () => {
 
   await bob.page.locator("#search").fill("ancient");
 
-  await bob.reads("Older conversations are still being indexed.");
+  await bob.reads("Your server is still indexing them");
   await inspectWideAndNarrow(bob, "search-partial");
 });

@@ -23,7 +23,7 @@ export interface InboxView {
   readonly query: string;
   readonly entries: readonly InboxEntry[];
   readonly more: boolean;
-  /** Whether a search left out conversations that the server has yet to index. */
+  /** Whether the server left out what it has yet to index, or has too little memory for. */
   readonly partial?: boolean;
 }
 

@@ -144,7 +144,10 @@ export function Sidebar() {
           {view?.entries.length === 0 && <li class="note">{whyEmpty(view)}</li>}
           {view?.partial && (
             <li class="note">
-              Older conversations are still being indexed. Search again later for all results.
+              Some conversations may be missing.{" "}
+              {view.query
+                ? "Your server is still indexing them, or has too little memory for them."
+                : "Your server has too little memory for them, so tell its operator."}
             </li>
           )}
         </ul>

@@ -13,35 +13,31 @@ final class Budget {
    * totals can then be.
    */
   Totals charge(Op.Edit edit, ItemTree items, Totals totals) throws Refusal {
-    long inserted = 0;
-    long mostAttributes = 0;
+    Totals added = Totals.mostAddedBy(edit);
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
       Step step = edit.steps().get(i);
       int count = step.count();
       at += step.keep();
       leastEntryBytes += LEAST_STEP_BYTES;
-      if (step instanceof Step.Insert insert) {
-        inserted += count;
-        mostAttributes += (long) count * insert.attributes().weight();
+      if (step instanceof Step.Insert) {
         continue;
       }
       if (step instanceof Step.Format format) {
-        long added = (long) count * format.attributes().weight();
-        mostAttributes += added;
-        mergedAttributeBytes += added + items.attributeWeight(at, at + count);
+        mergedAttributeBytes +=
+            (long) count * format.attributes().weight() + items.attributeWeight(at, at + count);
         leastEntryBytes += format.attributes().textBytes();
       }
       touchedItems += count;
       at += count;
     }
-    check(items.size() + inserted, Limits.MESSAGE_ITEMS, "characters in a message");
+    check(items.size() + added.items(), Limits.MESSAGE_ITEMS, "characters in a message");
     check(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
     check(mergedAttributeBytes, Limits.MERGED_ATTRIBUTE_BYTES, "bytes formatted by one delta");
-    checkGrowth(totals, inserted * Limits.ITEM_WEIGHT + mostAttributes);
+    checkGrowth(totals, added.bytes());
     // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
     Entry.checkSize(leastEntryBytes);
-    return totals.plus((int) inserted, mostAttributes);
+    return totals.plus((int) added.items(), added.attributeWeight());
   }
 
   static void checkGrowth(Totals totals, long bytes) throws Refusal {

@@ -133,6 +133,11 @@ public final class Conversation extends Document {
     mostBulk = bytes;
   }
 
+  /** About the most that the operations can add to the {@link #bulk}, whatever their base. */
+  public static long growth(List<Op> ops) {
+    return ops.stream().mapToLong(op -> Totals.mostAddedBy(op).bulk()).sum();
+  }
+
   boolean hasRoomFor(Totals grown) {
     return bulkWith(grown) <= mostBulk;
   }

@@ -4,6 +4,24 @@ package org.lattice.document;
 record Totals(int messages, long items, long attributeWeight) {
   static final Totals ZERO = new Totals(0, 0, 0);
 
+  static Totals mostAddedBy(Op op) {
+    if (!(op instanceof Op.Edit edit)) {
+      return op instanceof Op.AddMessage ? ZERO.plusMessage() : ZERO;
+    }
+    long items = 0;
+    long weight = 0;
+    for (int i = 0; i < edit.steps().size(); i++) {
+      Step step = edit.steps().get(i);
+      if (step instanceof Step.Insert insert) {
+        items += step.count();
+        weight += (long) step.count() * insert.attributes().weight();
+      } else if (step instanceof Step.Format format) {
+        weight += (long) step.count() * format.attributes().weight();
+      }
+    }
+    return new Totals(0, items, weight);
+  }
+
   Totals plusMessage() {
     return new Totals(messages + 1, items, attributeWeight);
   }

@@ -4,22 +4,26 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
 import org.lattice.document.Refusal;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.setup.Settings;
@@ -33,9 +37,10 @@ class SmallHeapsTest {
   private static final String BOB = "bob@b.test";
   private static final String PASTE = "λ".repeat(100_000);
 
-  @Test
-  void aHostRefusesToGrowAConversationPastWhatItsSmallestNodeCanHold() {
-    Federation federation = smallWhere(settings -> settings.node() == 2);
+  @ParameterizedTest
+  @CsvSource({"4, alice@a.test", "4, bob@b.test", "5, alice@a.test", "5, bob@b.test"})
+  void aHostRefusesToGrowAConversationPastWhatItsSmallestNodeCanHold(int format, String typist) {
+    Federation federation = smallWhere(format, settings -> settings.node() == 2);
     SimulatedDomain host = federation.domain("a.test");
     host.nodes().get(2).replica().stepDown();
     federation.runFor(ofSeconds(5));
@@ -43,12 +48,31 @@ class SmallHeapsTest {
     String id = create(federation, "pad", 5);
     Story.Told told = new Story.Told();
 
-    User.type(federation.user(ALICE).open(id, told), PASTE);
+    User.type(federation.user(typist).open(id, told), PASTE);
     federation.runFor(ofSeconds(2));
 
     assertThat(told.refusals).containsExactly(Refusal.TOO_LARGE);
     assertThat(told.refusedText).hasToString(PASTE);
     assertThat(host.nodes()).extracting(node -> copy(node, id).version()).containsOnly(6L);
+  }
+
+  @Test
+  void beforeAnUpgradeIsFinishedPastesThatCrossAreCountedTogether() {
+    Federation federation = smallWhere(4, _ -> true);
+    SimulatedNode node = federation.domain("a.test").leader();
+    String id = create(federation, "pad", 4);
+    Story.Told told = new Story.Told();
+    List<OpenConversation> pads =
+        Stream.of(ALICE, ALICE, ALICE, BOB)
+            .map(who -> federation.user(who).open(id, told))
+            .toList();
+
+    pads.forEach(pad -> User.type(pad, PASTE));
+    federation.runFor(ofSeconds(10));
+    assertThat(told.refusals).hasSize(3).containsOnly(Refusal.TOO_LARGE);
+
+    User.type(pads.getFirst(), "a word still fits");
+    federation.await("it is saved", () -> copy(node, id).version() == 7);
   }
 
   @Test
@@ -95,20 +119,45 @@ class SmallHeapsTest {
     assertThat(copy(node, large).stop()).isNull();
   }
 
-  /** A known issue, so it is expected to fail: the search should find it, or say that it cannot. */
   @Test
-  void aSearchStillMissesWhatDoesNotFitWithoutSayingSo() {
+  void pagesThatMeetWhatDoesNotFitSayThatTheyArePartial() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
     SimulatedDomain follower = federation.domain("b.test");
+    create(federation, "small", 1);
+    federation.runFor(ofSeconds(3));
+    assertThat(page(follower, BOB, "needle").partial()).isFalse();
     String id = create(federation, "large", 9);
     User.type(federation.user(ALICE).open(id), " needle ");
     federation.await("it has all", () -> copy(follower.nodes().getFirst(), id).version() == 11);
 
-    var page =
-        follower.call(domain -> new Inbox(domain, BOB).list(new InboxQuery("needle", null, "", 9)));
+    assertThat(page(follower, BOB, "needle").partial()).isTrue();
+    assertThat(page(follower, BOB, "").partial()).isTrue();
+    assertThat(follower.call(domain -> new Inbox(domain, BOB).unread()).more()).isTrue();
+    federation.runFor(ofSeconds(100)); // The index has it now.
+    assertThat(page(follower, BOB, "needle").partial()).isTrue();
+    assertThat(follower.nodes())
+        .flatMap(node -> requireNonNull(node.domain().services()).ledger().documents().tooLarge())
+        .containsOnly(id);
+  }
 
-    assertThatThrownBy(() -> assertThat(page.partial() || !page.conversations().isEmpty()).isTrue())
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aPageIsPartialAtAHostThatHasShrunk() {
+    AtomicBoolean shrunk = new AtomicBoolean();
+    Federation federation = smallWhere(_ -> shrunk.get());
+    SimulatedDomain host = federation.domain("a.test");
+    create(federation, "large", 9);
+    federation.runFor(ofSeconds(100));
+    shrunk.set(true);
+    host.nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(10));
+
+    InboxPage page = page(host, ALICE, "");
+
+    assertThat(page.partial()).isTrue();
+  }
+
+  private static InboxPage page(SimulatedDomain home, String address, String words) {
+    return home.call(domain -> new Inbox(domain, address).list(new InboxQuery(words, null, "", 9)));
   }
 
   @Test
@@ -167,11 +216,17 @@ class SmallHeapsTest {
   }
 
   private static Federation smallWhere(Predicate<Settings> small) {
+    return smallWhere(Stored.FORMAT, small);
+  }
+
+  private static Federation smallWhere(int format, Predicate<Settings> small) {
     Federation federation =
         new Federation(
             1,
             new Federation.Options(
-                settings -> small.test(settings) ? settings.withBudget(SMALL) : settings,
+                settings ->
+                    (small.test(settings) ? settings.withBudget(SMALL) : settings)
+                        .withFirstFormat(format),
                 Federation.Options.PRODUCTION.replica()),
             List.of("a.test", "b.test"));
     List.of(ALICE, BOB).forEach(federation::account);

@@ -72,7 +72,6 @@ final class Intake implements Rounds.Source {
   private static final int DOMAIN_ROUND_DELTAS = 1024;
   private static final int DELTA_OVERHEAD_BYTES = 400;
   private static final long IDLE_NANOS = 10 * SECOND;
-  private static final int FIRST_FORMAT_WITH_BULK = 5;
 
   private final LeaderTerm term;
   private final Timekeeper time;
@@ -85,6 +84,7 @@ final class Intake implements Rounds.Source {
   private final Alarm rest;
 
   private final RoundSpacing spacing;
+  private final Headroom headroom;
   private final Stage waits;
   private final Commons.Stake stake;
 
@@ -107,7 +107,7 @@ final class Intake implements Rounds.Source {
   private record Key(String conversation, WriterId writer) {}
 
   /** {@code work} is what a delta takes besides its size, counted as so many more bytes. */
-  private record Waiting(Order order, long work) {
+  private record Waiting(Order order, long work, long reservedBulk) {
     long cost() {
       return order.getDelta().size() + work;
     }
@@ -182,6 +182,7 @@ final class Intake implements Rounds.Source {
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
     this.stake = term.ledger().cache().commons().join("intake", TOTAL_BYTES, term.loop());
     this.takesEdits = takesEdits;
+    this.headroom = new Headroom(term.ledger(), term.rounds());
     this.sweep = new Alarm(term.loop(), this::sweep);
     this.rest = new Alarm(term.loop(), this::spacingEnded);
     this.restEndNanos = term.loop().nanos();
@@ -210,7 +211,7 @@ final class Intake implements Rounds.Source {
     Conversation document = term.ledger().documents().of(copy);
     long saved = document.lastNumber(delta.writer());
     while (!queue.waiting.isEmpty() && queue.waiting.firstKey() <= saved) {
-      take(queue);
+      drop(queue);
     }
     queue.proposed = Math.max(queue.proposed, saved);
     queue.received = Math.max(queue.received, saved);
@@ -219,11 +220,21 @@ final class Intake implements Rounds.Source {
         && number <= queue.proposed + MOST_AHEAD
         && !queue.waiting.containsKey(number)
         && hasRoom(queue, number)) {
+      long bulk = headroom.needed(document, delta);
+      if (!headroom.reserve(document, bulk)) {
+        if (number == saved + 1) {
+          headroom.refuse(copy, delta);
+          if (proof == null) {
+            keep(copy, delta);
+          }
+        }
+        return null;
+      }
       Order.Builder order = order(delta, document.keyTimeMillis());
       if (proof != null) {
         order.setProof(proof);
       }
-      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta)));
+      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta), bulk));
       waits.begin(delta.writer().id() + number);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
@@ -273,7 +284,7 @@ final class Intake implements Rounds.Source {
       return;
     }
     while (!queue.waiting.isEmpty()) {
-      Order order = take(queue).order();
+      Order order = drop(queue);
       if (!order.hasProof()) {
         term.rounds().add(command(copy.id(), order));
       }
@@ -402,7 +413,11 @@ final class Intake implements Rounds.Source {
       queue.proposed++;
       waits.end(queue.writer.id() + queue.proposed);
       added += next.cost();
-      term.rounds().add(command(queue.conversation, next.order()));
+      long bulk = next.reservedBulk();
+      term.rounds()
+          .add(
+              command(queue.conversation, next.order()),
+              bulk == 0 ? null : () -> headroom.release(queue.conversation, bulk));
     }
     if (added > 0) {
       queue.progressNanos = term.loop().nanos();
@@ -444,8 +459,14 @@ final class Intake implements Rounds.Source {
 
   private void empty(WriterQueue queue) {
     while (!queue.waiting.isEmpty()) {
-      take(queue);
+      drop(queue);
     }
+  }
+
+  private Order drop(WriterQueue queue) {
+    Waiting next = take(queue);
+    headroom.release(queue.conversation, next.reservedBulk());
+    return next.order();
   }
 
   private Waiting take(WriterQueue queue) {
@@ -489,10 +510,7 @@ final class Intake implements Rounds.Source {
 
   private Order.Builder order(Delta delta, long lastKeyMillis) {
     Order.Builder order = Order.newBuilder().setDelta(delta.bytes());
-    long mostBulk = term.ledger().cache().commons().smallest().hostedBulkBytes();
-    if (mostBulk != Long.MAX_VALUE && term.ledger().format() >= FIRST_FORMAT_WITH_BULK) {
-      order.setMostBulk(mostBulk);
-    }
+    headroom.limit(order);
     return time.stamp(order, lastKeyMillis);
   }
 

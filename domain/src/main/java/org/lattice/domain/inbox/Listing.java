@@ -58,6 +58,9 @@ final class Listing {
   /** The last step left history unchecked. The next page goes on from there. */
   private boolean checking;
 
+  /** This node has too little memory for a conversation of the account that the page has met. */
+  private boolean lacksRoom;
+
   private boolean mayScan;
   private @Nullable ForeignParent foreignParent;
 
@@ -211,7 +214,8 @@ final class Listing {
   }
 
   private Portion page() {
-    return new Portion(List.copyOf(found), walk.end(), walk.sinceIndex(), walk.isPartial());
+    return new Portion(
+        List.copyOf(found), walk.end(), walk.sinceIndex(), walk.isPartial() || lacksRoom);
   }
 
   private boolean isFull() {
@@ -232,6 +236,7 @@ final class Listing {
   /** Returns whether the conversation needs another step. */
   private boolean visit(ConversationCopy copy, Place place) {
     if (!ledger.documents().canLoad(copy)) {
+      noteNoRoom(copy);
       return false;
     }
     if (search == null && check(copy)) {
@@ -302,6 +307,7 @@ final class Listing {
       checking = ledger.documents().advance(copy);
       return checking;
     } catch (NoRoomException _) {
+      noteNoRoom(copy);
       return false; // It is listed as far as it fits, so that the rest of the inbox is too.
     } catch (Documents.FailedCheck failure) {
       parts.leader().accept(failure.remedy());
@@ -309,6 +315,10 @@ final class Listing {
       paused = copy.stop() == null;
       return paused;
     }
+  }
+
+  private void noteNoRoom(ConversationCopy copy) {
+    lacksRoom |= ledger.access().lists(copy, address);
   }
 
   private boolean isRead(Place place) {
@@ -328,6 +338,7 @@ final class Listing {
     }
     ConversationCopy parentCopy = ledger.conversation(named);
     if (!ledger.documents().canLoad(parentCopy)) {
+      noteNoRoom(parentCopy);
       return false;
     }
     if (check(parentCopy)) {

@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import java.util.List;
 import java.util.Map;
 import org.lattice.document.Conversation;
 import org.lattice.document.NoRoomException;
@@ -34,6 +35,8 @@ public final class Documents {
 
   /** By id and stored version, for the few whose weight does not tell. */
   private final Map<String, Boolean> readable = new LruMap<>(MOST_MEASURED);
+
+  private final Map<String, Boolean> tooLarge = new LruMap<>(MOST_MEASURED);
 
   /** A followed history failed a check. The command drops the bad part on every node. */
   public static final class FailedCheck extends Exception {
@@ -88,6 +91,19 @@ public final class Documents {
 
   /** False for one that was stored by a node with much more memory, and would end this one. */
   public boolean canLoad(ConversationCopy copy) {
+    boolean fits = fitsInMemory(copy);
+    if (!fits) {
+      tooLarge.put(copy.id(), true);
+    }
+    return fits;
+  }
+
+  /** Some of the conversations for which this node has had too little memory since it started. */
+  public List<String> tooLarge() {
+    return List.copyOf(tooLarge.keySet());
+  }
+
+  private boolean fitsInMemory(ConversationCopy copy) {
     Budget budget = cache.budget();
     long weight = copy.unloadedWeight();
     if (budget.canRead(weight)) {
@@ -113,6 +129,7 @@ public final class Documents {
   public boolean advance(ConversationCopy copy) throws FailedCheck {
     long mostBulk = cache.budget().shownBulkBytes();
     if (!canLoad(copy) || of(copy).bulk() > mostBulk) {
+      tooLarge.put(copy.id(), true);
       throw new NoRoomException(copy.id());
     }
     Conversation document = of(copy);
@@ -134,6 +151,7 @@ public final class Documents {
       document.limitBulk(mostBulk);
       replay(copy, document, firstStep(document, segment));
     } catch (NoRoomException e) {
+      tooLarge.put(copy.id(), true);
       throw e; // The document is whole, and the next try need not come this far again.
     } catch (BadHistoryException e) {
       if (document.version() != start) {

@@ -99,9 +99,7 @@ final class Ordering {
     try {
       return document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
     } catch (NoRoomException _) {
-      throw new Refusal(
-          Refusal.TOO_LARGE,
-          "The conversation is as large as its host's memory allows. You can still delete.");
+      throw new Refusal(Refusal.TOO_LARGE, Refusals.HOST_IS_FULL);
     } finally {
       document.limitBulk(Long.MAX_VALUE);
     }

@@ -13,6 +13,9 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /** Hosts' refusals, and the refused text of this domain's users. */
 public final class Refusals {
+  public static final String HOST_IS_FULL =
+      "The conversation is as large as its host's memory allows. You can still delete.";
+
   private final Store store;
 
   Refusals(Store store) {

@@ -88,6 +88,11 @@ final class Problems {
               "this node serves nobody, as it holds other histories than the leader's",
               some(diverged)));
     }
+    List<String> tooLarge = ShardReport.join(shards, ShardReport::tooLarge);
+    if (!tooLarge.isEmpty()) {
+      problems.add(
+          new Problem("conversations are too large for this node's memory", some(tooLarge)));
+    }
     if (unlikeKeysNanos > UNLIKE_KEYS_NANOS
         || shards.stream().anyMatch(ShardReport::hasOtherKeysThanLeader)) {
       problems.add(new Problem("this node and the leader hold different keys or trust files", ""));

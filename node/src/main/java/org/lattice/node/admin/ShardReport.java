@@ -12,6 +12,7 @@ import org.lattice.replication.Replica;
  *
  * @param diverged the conversations of which it holds another history than the leader's
  * @param doubts some of what a restore has left in doubt, from the root's leader
+ * @param tooLarge some conversations for which the node has too little memory
  */
 record ShardReport(
     int shard,
@@ -20,7 +21,8 @@ record ShardReport(
     List<String> diverged,
     boolean hasOtherKeysThanLeader,
     Map<String, Double> saveWaitSeconds,
-    List<String> doubts) {
+    List<String> doubts,
+    List<String> tooLarge) {
   /** What any of them lists, once. */
   static <T> List<T> join(List<ShardReport> shards, Function<ShardReport, List<T>> items) {
     return shards.stream().map(items).flatMap(List::stream).distinct().toList();
@@ -34,6 +36,7 @@ record ShardReport(
         List.of(),
         false,
         Map.of(),
+        List.of(),
         List.of());
   }
 }

@@ -65,7 +65,8 @@ final class ShardReports {
         domain.divergedConversations(),
         domain.hasOtherKeysThanLeader(),
         waitsOf(copy).longestSeconds(),
-        doubts.stream().map(Doubts.Doubt::subject).toList());
+        doubts.stream().map(Doubts.Doubt::subject).toList(),
+        services == null ? List.of() : services.ledger().documents().tooLarge());
   }
 
   private SaveWaits waitsOf(Shards.Copy copy) {

@@ -247,7 +247,7 @@ paths:
                 properties:
                   partial:
                     type: boolean
-                    description: Whether a search left out older conversations that this node has yet to index. Ask again later, or ask another node.
+                    description: Whether a search left out older conversations that this node has yet to index, or the page met one that is too large for its memory. Ask again later, or ask another node.
                   conversations: { type: array, items: { $ref: "#/components/schemas/InboxEntry" } }
                   next: { type: string }
         default: { $ref: "#/components/responses/Error" }
