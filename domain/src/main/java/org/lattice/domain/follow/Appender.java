@@ -177,7 +177,7 @@ public class Appender {
     }
     ByteString command = received.command();
     if (command == null || verified != received.verified()) {
-      command = encode(segment, verified, term.ledger().domain(), time);
+      command = encode(received, verified, term.ledger().domain(), time);
     }
     time.reserve();
     term.rounds().addEncoded(command, hurried);
@@ -212,9 +212,13 @@ public class Appender {
   }
 
   /** The command that logs a segment. For any thread. */
-  static ByteString encode(Segment segment, boolean verified, String ownDomain, Timekeeper time) {
+  static ByteString encode(
+      ReceivedSegment received, boolean verified, String ownDomain, Timekeeper time) {
+    Segment segment = received.segment();
     long recency =
-        time.recency(Names.hostOf(segment.conversation()), segment.outline().timeMillis());
+        time.recency(
+            Names.hostOf(segment.conversation()),
+            segment.outline().timeMillis() + received.lagMillis());
     return Appends.command(ownDomain, segment, verified, recency).toByteString();
   }
 

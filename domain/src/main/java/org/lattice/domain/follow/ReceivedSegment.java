@@ -2,6 +2,7 @@ package org.lattice.domain.follow;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Limits;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -9,12 +10,17 @@ import org.lattice.protocol.Signatures;
 /**
  * A segment from a peer, after the work that any thread can do.
  *
+ * @param lagMillis how far the clock that dates its entries is behind that of its sender's frames
  * @param verified its signatures are good. Whether their keys are trusted is still to be judged.
  * @param keysCountUntilMillis up to this time its keys are known to pass {@link Screening}
  * @param command what logs it, encoded, if a spare core has made that
  */
 public record ReceivedSegment(
-    Segment segment, boolean verified, long keysCountUntilMillis, @Nullable ByteString command) {
+    Segment segment,
+    long lagMillis,
+    boolean verified,
+    long keysCountUntilMillis,
+    @Nullable ByteString command) {
 
   /** With {@code signatures}, it also checks them, which then no node of the domain need do. */
   public static ReceivedSegment parse(ByteString bytes, @Nullable Signatures signatures)
@@ -25,16 +31,27 @@ public record ReceivedSegment(
       if (signatures != null) {
         signatures.verify(segment);
       }
-      return new ReceivedSegment(segment, signatures != null, 0, null);
+      return new ReceivedSegment(segment, 0, signatures != null, 0, null);
     } catch (BadHistoryException _) {
       // A signer may only be unknown as yet. Anything worse is found again, and acted on, later.
-      return new ReceivedSegment(segment, false, 0, null);
+      return new ReceivedSegment(segment, 0, false, 0, null);
     }
+  }
+
+  public ReceivedSegment lagging(long millis) {
+    return millis == 0
+        ? this
+        : new ReceivedSegment(
+            segment,
+            Math.clamp(millis, -Limits.MAX_INTEGER, Limits.MAX_INTEGER),
+            verified,
+            0,
+            null);
   }
 
   /** Without what would only take memory while it waits. */
   ReceivedSegment unprepared() {
-    return new ReceivedSegment(segment, verified, 0, null);
+    return new ReceivedSegment(segment, lagMillis, verified, 0, null);
   }
 
   /**
@@ -44,8 +61,9 @@ public record ReceivedSegment(
   public ReceivedSegment prepared(FetchParts fetching, String ownDomain, long wallMillis) {
     return new ReceivedSegment(
         segment,
+        lagMillis,
         verified,
         Screening.keysCountUntil(segment, fetching.signerGate(), wallMillis),
-        Appender.encode(segment, verified, ownDomain, fetching.time()));
+        Appender.encode(this, verified, ownDomain, fetching.time()));
   }
 }

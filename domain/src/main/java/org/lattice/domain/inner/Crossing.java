@@ -16,6 +16,7 @@ import org.lattice.domain.proto.InnerProto.Connected;
 import org.lattice.domain.proto.InnerProto.Event;
 import org.lattice.domain.proto.InnerProto.Progress;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -285,6 +286,10 @@ final class Crossing {
       leg.listedHeads += cut.getListing().getHeadsCount();
       packet.getListingBuilder().setMore(!legs.stream().allMatch(one -> one.listed));
       allowPage(leg);
+    }
+    if (leg.shard.lagMillis != 0) {
+      cut.getSegmentsList()
+          .forEach(one -> packet.putClockLagsMs(Segment.conversationOf(one), leg.shard.lagMillis));
     }
     boolean history = cut.hasListing() || cut.getSegmentsCount() + cut.getHeadsCount() > 0;
     if (history) {

@@ -11,6 +11,7 @@ import org.lattice.platform.LruMap;
 /** The home's session with the leader of one hosted shard, or of one of several homes. */
 final class HostedShard {
   private static final int MOST_SIGNERS = 4096;
+  private static final long LEAST_LAG_MILLIS = 250;
 
   final Hello hello;
   final KeyRange keys;
@@ -25,10 +26,18 @@ final class HostedShard {
   /** A peer's clock that it has yet to be told, or 0. */
   long clockMillis;
 
+  /** How far its own clock is behind ours, or 0 if that is little. */
+  long lagMillis;
+
   HostedShard(Hello hello, InnerSession session) {
     this.hello = hello;
     this.keys = KeyRange.of(hello.getHolding());
     this.session = session;
+  }
+
+  void compareClocks(long itsMillis, long ownMillis) {
+    long lag = itsMillis == 0 ? 0 : ownMillis - itsMillis;
+    lagMillis = Math.abs(lag) < LEAST_LAG_MILLIS ? 0 : lag;
   }
 
   void recovered(Recovered told) {

@@ -342,6 +342,7 @@ public final class Junction {
   private void receive(HostedShard shard, Batch batch) {
     shard.gatherMillis = batch.getGatherMs();
     shard.mark = batch.getMark();
+    shard.compareClocks(batch.getOwnClockMs(), term.loop().wallMillis());
     shard.full = batch.getFull();
     for (Event event : batch.getEventsList()) {
       Crossing crossing = byNumber.get(event.getConnection());

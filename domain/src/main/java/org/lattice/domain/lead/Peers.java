@@ -259,6 +259,8 @@ final class Peers implements Outside, Links.Handler {
     try {
       for (ByteString bytes : packet.getSegmentsList()) {
         ReceivedSegment segment = ReceivedSegment.parse(bytes, bulk ? null : signatures);
+        segment =
+            segment.lagging(packet.getClockLagsMsOrDefault(segment.segment().conversation(), 0));
         segments.add(
             onSpareCore
                 ? segment.prepared(fetching, ledger.domain(), term.loop().wallMillis())

@@ -91,7 +91,7 @@ class ScreeningTest {
   }
 
   private List<Signatures.Claim> screen(long keysCountUntilMillis) throws BadHistoryException {
-    var received = new ReceivedSegment(segment, false, keysCountUntilMillis, null);
+    var received = new ReceivedSegment(segment, 0, false, keysCountUntilMillis, null);
     return new Screening(loop, ledger, gate).keys(ledger.conversation(ID), received, true);
   }
 }
