@@ -46,7 +46,7 @@ The pair at 5,000 flatters them: only "after" ran in the JVM that had been fille
 
 A search ends its page after 500 ms, counted from its arrival. One that has waited so long drafts 50 results, gives one, and is asked again.
 With 160 people at 5,000 that feeds itself: an answer cost 65-88 ms of CPU, and half were unfinished after 8 s, both before and after. It is probably also what the p99s over 500 ms are.
-Counting from the search's turn in the line gave 12-13 ms, five times as many answers, none unfinished, and a p99 of 1.2 s. That change, two lines in `Listing`, is not in the product yet.
+Counting from the search's turn in the line gave 12-13 ms, five times as many answers, none unfinished, and a p99 of 1.2 s. [It is in the product now](bugs/R7-a-crowds-searches-starved.md).
 
 ## The first page after a restart
 

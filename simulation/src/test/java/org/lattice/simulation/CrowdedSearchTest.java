@@ -85,6 +85,22 @@ class CrowdedSearchTest extends Story {
     }
   }
 
+  @Test
+  void aSearchThatHasWaitedInACrowdStillFillsItsPage() {
+    federation.runFor(ofSeconds(100));
+    InboxQuery query = new InboxQuery("word", null, "", 50);
+    var pages =
+        Stream.generate(() -> new Inbox(node.domain(), BOB).list(query)).limit(160).toList();
+    node.process().setTaskCost(ofMillis(2));
+
+    Duration took =
+        timed(() -> federation.await("all end", () -> pages.stream().allMatch(Future::isDone)));
+    node.process().setTaskCost(Duration.ZERO);
+
+    assertThat(took).isGreaterThan(ofSeconds(1));
+    assertThat(pages).extracting(page -> page.join().conversations().size()).containsOnly(50);
+  }
+
   private CompletableFuture<InboxPage> search(String after, boolean crowded) {
     return new Inbox(node.domain(), BOB)
         .list(new InboxQuery("word0.", null, false, after, 50, () -> crowded));

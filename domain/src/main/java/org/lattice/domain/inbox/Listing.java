@@ -50,6 +50,9 @@ final class Listing {
   private final BooleanSupplier crowded;
   private final List<Portion.Entry> found = new ArrayList<>();
 
+  /** When its turn came. The wait for that is no reason to give less. */
+  private long turnNanos;
+
   private long firstPlaceNanos;
 
   /** The last step needed a large document, and the account must wait for its turn. */
@@ -110,6 +113,7 @@ final class Listing {
               CompletableFuture<Portion> result = parts.calls().start();
               Runnable begin =
                   () -> {
+                    turnNanos = parts.loop().nanos();
                     walk.begin(ledger.appliedIndex());
                     work(result);
                   };
@@ -177,7 +181,7 @@ final class Listing {
       if (!walk.hasPassedAny()) {
         firstPlaceNanos = parts.loop().nanos();
       }
-      if (walk.isOver() || (current != null && walk.hasPassedAny() && isFull())) {
+      if (walk.isOver() || (current != null && walk.hasPassedAny() && isFull(current))) {
         result.complete(page());
         return;
       }
@@ -218,11 +222,13 @@ final class Listing {
         List.copyOf(found), walk.end(), walk.sinceIndex(), walk.isPartial() || lacksRoom);
   }
 
-  private boolean isFull() {
-    long took = parts.loop().nanos() - startNanos;
+  /** What is drafted is given first, or the next page would have to draft it again. */
+  private boolean isFull(Place next) {
+    long now = parts.loop().nanos();
+    boolean impatient = !found.isEmpty() && !words.isEmpty() && now - turnNanos > PATIENCE_NANOS;
     return found.size() == limit
-        || took > (found.isEmpty() || words.isEmpty() ? DEADLINE_NANOS : PATIENCE_NANOS)
-        || givesWay();
+        || now - startNanos > DEADLINE_NANOS
+        || ((impatient || givesWay()) && drafts.of(next.conversation()) == null);
   }
 
   /** The next page may wait as long for its first place, so this one walks for at least that. */
