@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Expirer;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.admin.NameIndexer;
 import org.lattice.domain.admin.Operator;
 import org.lattice.domain.backup.FrozenViews;
 import org.lattice.domain.call.UnavailableException;
@@ -248,6 +249,7 @@ public final class Domain implements DomainAccess {
         environment.loop().meters().counter("leaderships", "How often this node took the lead.");
     private long ledTerm = -1;
     private @Nullable Expirer expirer;
+    private @Nullable NameIndexer nameIndexer;
 
     @Override
     public void open(long index) {
@@ -260,6 +262,7 @@ public final class Domain implements DomainAccess {
       withdrawals.serve(services);
       ShardAnswers.serve(Domain.this, services, inspector());
       expirer = new Expirer(services);
+      nameIndexer = new NameIndexer(services);
       use = new ShardUse(environment.loop(), services.ledger());
       services.open(index);
     }
@@ -285,6 +288,7 @@ public final class Domain implements DomainAccess {
       if (services != null) {
         services.changed(withdrawals.limit(status));
         requireNonNull(expirer).setLeading(status.leading());
+        requireNonNull(nameIndexer).setLeading(status.leading());
       }
     }
 

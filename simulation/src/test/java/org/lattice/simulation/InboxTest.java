@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Attachment;
+import org.lattice.document.Attributes;
 import org.lattice.document.Role;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
@@ -66,6 +68,23 @@ class InboxTest extends Story {
     markRead(alice.version());
     markRead(1);
     assertThat(first("").unread()).isZero();
+  }
+
+  @Test
+  void searchFindsTheNamesOfPresentFiles() {
+    alice.edit(edit -> edit.addMessage(2, 0).insert(2, 0, "see"));
+    for (String name : List.of("Plan Über.txt", "invoice-4711.pdf")) {
+      var file = Attributes.of(new Attachment("a".repeat(64), name, 1, "text/plain").attributes());
+      alice.edit(edit -> edit.insert(2, 3, Attachment.ITEM, file));
+    }
+    assertThat(first("invoice").snippet()).isEqualTo("see invoice-4711.pdf Plan Über.txt");
+
+    awaitIndex();
+    assertThat(first("4711.pdf uber").match()).isEqualTo(2);
+    assertThat(ids("seeinvoice")).isEmpty();
+
+    alice.edit(edit -> edit.delete(2, 3, 1));
+    assertThat(ids("invoice")).isEmpty();
   }
 
   @Test

@@ -72,18 +72,21 @@ public final class AccountChange {
     } else if (newStanding) {
       restated.add(name);
     }
-    index(name, old, row.build());
+    index(name, found, row.build());
   }
 
-  /** Writes the root's rows that follow from an account's. */
-  public void index(String name, AccountRow old, AccountRow row) {
+  /** Writes the root's rows that follow from an account's. Null is for no account. */
+  public void index(String name, @Nullable AccountRow before, @Nullable AccountRow now) {
+    AccountRow old = requireNonNullElse(before, AccountRow.getDefaultInstance());
+    AccountRow row = requireNonNullElse(now, AccountRow.getDefaultInstance());
     if (row.hasIdentity() && !row.getIdentity().equals(old.getIdentity())) {
       write(Links.row(row.getIdentity(), name));
     }
     if (!old.getResource().isEmpty() && !old.getResource().equals(row.getResource())) {
       Resources.USERS.remove(this, old.getResource());
     }
-    NameWords.ACCOUNTS.update(this, name, NameWords.textOf(name, old), NameWords.textOf(name, row));
+    NameWords.ACCOUNTS.update(
+        this, name, NameWords.textOf(name, before), NameWords.textOf(name, now));
     if (!row.getLock().equals(old.getLock())) {
       write(row.getLock().isEmpty() ? Doubts.settled(name) : Doubts.row(name, row.getLock()));
     }

@@ -74,6 +74,28 @@ public enum Resources {
     change.write(Stored.put(Keys.RESOURCE.of(kind, resource.getId()), row.build().toByteString()));
   }
 
+  /** Writes those of a group's {@link NameWords} that an earlier release left out. */
+  public static void completeGroup(AccountChange change, ResourceRow group) {
+    List<Row> words = NameWords.GROUPS.rows(group.getId(), group.getName());
+    List<ByteString> lacking =
+        words.stream()
+            .map(Row::getKey)
+            .filter(key -> !group.getIndexKeysList().contains(key))
+            .toList();
+    if (!lacking.isEmpty()) {
+      byte[] key = Keys.RESOURCE.of(GROUPS.kind, group.getId());
+      var _ = change.read(key);
+      words.forEach(change::write);
+      change.write(
+          Stored.put(key, group.toBuilder().addAllIndexKeys(lacking).build().toByteString()));
+    }
+  }
+
+  /** The prefix of their own rows. */
+  public byte[] table() {
+    return Keys.RESOURCE.of(kind);
+  }
+
   /** Returns whether there was one. */
   public boolean remove(AccountChange change, String id) {
     ResourceRow old = find(change::read, id);

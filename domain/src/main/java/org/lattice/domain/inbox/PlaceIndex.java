@@ -62,7 +62,7 @@ import org.lattice.platform.Store;
  */
 final class PlaceIndex {
   /** Raise it when entries or {@link Search#texts} change, and each entry is made again. */
-  private static final int FORM = 1;
+  private static final int FORM = 2;
 
   static final String ID = "id";
   static final String RANK = "rank";

@@ -26,7 +26,8 @@ import org.lattice.domain.text.Spellings;
 
 /**
  * Looks through one conversation, a little at a time. It matches if each word or phrase is
- * somewhere in its title, its participants' addresses or its messages, once both are folded.
+ * somewhere in its title, its participants' addresses, its messages or its files' names, once both
+ * are folded.
  */
 final class Search {
   private static final int MOST_QUERY_LENGTH = 200;
@@ -99,7 +100,7 @@ final class Search {
   }
 
   private static String piece(Document document, long message, int position) {
-    return Snippets.text(document, message, position, CHARACTERS_PER_STEP + OVERLAP);
+    return Snippets.withFilesNames(document, message, position, CHARACTERS_PER_STEP + OVERLAP);
   }
 
   /** A phrase counts as one word, with a space between its parts. */

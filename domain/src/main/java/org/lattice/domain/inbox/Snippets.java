@@ -2,6 +2,7 @@ package org.lattice.domain.inbox;
 
 import com.google.common.base.CharMatcher;
 import org.lattice.document.Attachment;
+import org.lattice.document.Attributes;
 import org.lattice.document.Document;
 
 /** One line of a message, for a list. */
@@ -14,16 +15,34 @@ final class Snippets {
 
   /** Part of a message as it reads: a marker that describes the first line breaks no line. */
   static String text(Document document, long message, int from, int most) {
+    return read(document, message, from, most, false);
+  }
+
+  /** The same, with each file's name in its place. */
+  static String withFilesNames(Document document, long message, int from, int most) {
+    return read(document, message, from, most, true);
+  }
+
+  private static String read(
+      Document document, long message, int from, int most, boolean namesFiles) {
     String text = document.text(message, from, most);
-    if (text.indexOf('\n') < 0) {
+    if (text.indexOf('\n') < 0 && !text.contains(Attachment.ITEM)) {
       return text;
     }
     StringBuilder read = new StringBuilder(text.length());
     int position = from;
+    Attributes named = Attributes.NONE;
     for (int i = 0; i < text.length(); position++) {
       int item = text.codePointAt(i);
       i += Character.charCount(item);
-      if (item != '\n' || !"1".equals(document.attributesAt(message, position).get("first"))) {
+      if (namesFiles && item == Attachment.ITEM.charAt(0)) {
+        Attributes attributes = document.attributesAt(message, position);
+        // One short delta can repeat a file thousands of times.
+        Attachment file = attributes.equals(named) ? null : Attachment.of(attributes);
+        named = attributes;
+        read.append(file == null ? Attachment.ITEM : " " + file.name() + " ");
+      } else if (item != '\n'
+          || !"1".equals(document.attributesAt(message, position).get("first"))) {
         read.appendCodePoint(item);
       }
     }

@@ -147,10 +147,8 @@ final class AccountComparison {
     }
   }
 
-  private static AccountRow account(@Nullable Row row) {
-    return row == null
-        ? AccountRow.getDefaultInstance()
-        : Stored.parse(AccountRow.parser(), row.getValue().toByteArray());
+  private static @Nullable AccountRow account(@Nullable Row row) {
+    return row == null ? null : Stored.parse(AccountRow.parser(), row.getValue().toByteArray());
   }
 
   private Row sweep(Row account) {

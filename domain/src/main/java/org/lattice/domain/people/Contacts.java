@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.inbox.Summary;
@@ -28,10 +30,10 @@ public final class Contacts {
   private static final long WAIT_NANOS = 25 * MILLI;
   private static final int MOST_ACCOUNTS = 128;
   private static final int MOST_LOADING = 8;
-  private static final int MOST_EACH = 1000;
+  private static final int MOST_IN_ALL = 128_000;
 
-  /** For the names in so many conversations, other domains may be asked. */
-  private static final int MOST_ASKED = 20;
+  /** For the names in so many conversations, other domains are asked at once. */
+  private static final int ASKED_AT_ONCE = 20;
 
   private final Loop loop;
   private final SharedNames names;
@@ -92,7 +94,7 @@ public final class Contacts {
     for (Summary summary : page) {
       for (String other :
           Sets.difference(summary.participants().keySet(), summary.absent().keySet())) {
-        if (now.size() < MOST_EACH && !now.containsKey(other) && !other.equals(address)) {
+        if (!now.containsKey(other) && !other.equals(address)) {
           now.put(other, circle.names.getOrDefault(other, ""));
           if (!Names.isAt(other, Names.domainOf(address))) {
             toAsk.add(summary.id());
@@ -101,18 +103,27 @@ public final class Contacts {
       }
     }
     circle.names = now;
+    while (circles.values().stream().mapToInt(one -> one.names.size()).sum() > MOST_IN_ALL) {
+      circles.remove(circles.keySet().iterator().next());
+    }
+    Iterator<Summary> left = page.stream().filter(one -> toAsk.contains(one.id())).iterator();
     return CompletableFuture.allOf(
-        page.stream()
-            .filter(summary -> toAsk.contains(summary.id()))
-            .limit(MOST_ASKED)
-            .map(
-                summary ->
-                    names
-                        .foreign(summary.id(), true)
-                        .thenAccept(
-                            told ->
-                                Maps.filterKeys(told, summary.participants()::containsKey)
-                                    .forEach(now::replace)))
+        Stream.generate(() -> askInTurn(left, now))
+            .limit(ASKED_AT_ONCE)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> askInTurn(Iterator<Summary> left, Map<String, String> known) {
+    if (!left.hasNext()) {
+      return completedFuture(null);
+    }
+    Summary summary = left.next();
+    return names
+        .foreign(summary.id(), true)
+        .thenCompose(
+            told -> {
+              Maps.filterKeys(told, summary.participants()::containsKey).forEach(known::replace);
+              return askInTurn(left, known);
+            });
   }
 }

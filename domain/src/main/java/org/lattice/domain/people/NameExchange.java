@@ -9,6 +9,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,9 @@ final class NameExchange {
   private static final int MOST_UNDER_WAY = 1024;
   private static final int MOST_OWED_TO_ONE = 64;
   private static final int REQUESTS_A_SECOND = 100;
+  private static final int ASKED_A_SECOND = REQUESTS_A_SECOND * 9 / 10;
+  private static final int ASKED_AT_ONCE = MOST_OWED_TO_ONE / 2;
+  private static final long PAUSE_NANOS = 50 * MILLI;
 
   private final Loop loop;
   private final String domain;
@@ -55,6 +59,7 @@ final class NameExchange {
   private final Function<String, CompletableFuture<KnownNames>> own;
   private final Map<String, Inquiry> underWay = new HashMap<>();
   private final Map<String, Asker> askers = new LruMap<>(MOST_UNDER_WAY);
+  private final Map<String, Questions> unasked = new HashMap<>();
   private final Cache<String, Learnt> learnt =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -172,6 +177,38 @@ final class NameExchange {
     }
   }
 
+  /** Our requests to one peer. They go more slowly than it allows, since they may bunch up. */
+  private final class Questions {
+    private final Allowance pace = new Allowance(ASKED_A_SECOND, ASKED_AT_ONCE, loop.nanos());
+    private final LinkedHashSet<String> waiting = new LinkedHashSet<>();
+    private final Alarm next = new Alarm(loop, this::send);
+    private final String peer;
+
+    Questions(String peer) {
+      this.peer = peer;
+    }
+
+    void add(String conversation) {
+      waiting.add(conversation);
+      send();
+    }
+
+    private void send() {
+      PeerChannel channel = channels.apply(peer);
+      while (!waiting.isEmpty()) {
+        String conversation = waiting.getFirst();
+        if (channel != null && channel.isConnected() && underWay.containsKey(conversation)) {
+          if (!channel.hasLiveRoom(conversation.length()) || !pace.take(1, loop.nanos())) {
+            next.within(PAUSE_NANOS);
+            return;
+          }
+          channel.out().addNameRequests(conversation);
+        }
+        waiting.removeFirst();
+      }
+    }
+  }
+
   /** A domain that does not answer in time keeps the names that it gave before. */
   private final class Inquiry {
     private final CompletableFuture<Map<String, String>> result = new CompletableFuture<>();
@@ -199,8 +236,8 @@ final class NameExchange {
     private void ask(List<String> domains) {
       for (String other : domains) {
         PeerChannel peer = channels.apply(other);
-        if (peer != null && peer.isConnected() && peer.hasLiveRoom(conversation.length())) {
-          peer.out().addNameRequests(conversation);
+        if (peer != null && peer.isConnected()) {
+          unasked.computeIfAbsent(other, Questions::new).add(conversation);
           awaited.add(other);
         }
       }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.lattice.domain.account.NameWords;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
@@ -21,13 +22,18 @@ public final class WordSearch {
   private final NameWords index;
   private final List<String> typed;
   private final int limit;
+  private final Predicate<String> stands;
   private final List<byte[]> places = new ArrayList<>();
   private final Set<String> found = new LinkedHashSet<>();
   private int steps;
   private int rows;
 
-  /** With no words it finds nothing. */
-  public WordSearch(NameWords index, List<String> typed, int limit) {
+  /**
+   * With no words it finds nothing. An earlier release may have left rows of a name that no longer
+   * {@code stands}.
+   */
+  public WordSearch(NameWords index, List<String> typed, int limit, Predicate<String> stands) {
+    this.stands = stands;
     this.index = index;
     this.typed = typed;
     this.limit = limit;
@@ -45,7 +51,8 @@ public final class WordSearch {
         places.get(word),
         Keys.end(index.prefix(typed.get(word))),
         (key, words) -> {
-          if (NameWords.matches(new String(words, UTF_8), typed)) {
+          if (NameWords.matches(new String(words, UTF_8), typed)
+              && stands.test(NameWords.owner(key))) {
             found.add(NameWords.owner(key));
           }
           places.set(word, Keys.next(key));

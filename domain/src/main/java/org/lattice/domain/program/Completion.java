@@ -117,8 +117,10 @@ public final class Completion {
 
   private CompletableFuture<Found> inDomain() {
     Store store = services.ledger().store();
-    WordSearch named = new WordSearch(NameWords.ACCOUNTS, words, limit);
-    WordSearch groups = new WordSearch(NameWords.GROUPS, words, limit);
+    WordSearch named =
+        new WordSearch(
+            NameWords.ACCOUNTS, words, limit, name -> match(name + "@" + domain, "") != null);
+    WordSearch groups = new WordSearch(NameWords.GROUPS, words, limit, _ -> true);
     return services
         .calls()
         .inSteps(
@@ -155,13 +157,20 @@ public final class Completion {
   }
 
   private void consider(String address, String foreignName) {
+    Person person = match(address, foreignName);
+    if (person != null) {
+      people.put(address, person);
+    }
+  }
+
+  private @Nullable Person match(String address, String foreignName) {
     String user = address.substring(0, address.indexOf('@'));
     boolean own = Names.isAt(address, domain);
     String name = foreignName;
     if (own) {
       AccountRow row = accounts.find(user);
       if (row == null || row.getDisabled()) {
-        return;
+        return null;
       }
       name = row.getDisplayName();
     }
@@ -171,9 +180,7 @@ public final class Completion {
                 || user.startsWith(local)
             : (local.isEmpty() || user.equals(local))
                 && Names.domainOf(address).startsWith(atDomain);
-    if (matches) {
-      people.put(address, new Person(address, Strings.emptyToNull(name)));
-    }
+    return matches ? new Person(address, Strings.emptyToNull(name)) : null;
   }
 
   private List<Group> groups(Set<String> ids) {
