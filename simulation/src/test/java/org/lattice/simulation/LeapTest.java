@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.FIRST_MESSAGE;
 import static org.lattice.simulation.User.text;
@@ -15,7 +16,10 @@ import org.lattice.client.SaveState;
 import org.lattice.document.Anchor;
 import org.lattice.document.Attributes;
 import org.lattice.document.Change;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
+import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** A client that comes back after many versions. */
 final class LeapTest extends Story {
@@ -110,6 +114,31 @@ final class LeapTest extends Story {
     awaitText(away, text(alice));
 
     assertThat(List.of(told.leaps, told.changes)).containsExactly(0, MISSED);
+  }
+
+  @Test
+  void noneComesLongAfterResumed() {
+    OpenConversation alice = startPad(BOB);
+    federation.enrol(BOB);
+    converge();
+    var open = Open.newBuilder().setConversation(PAD).setWriter(7);
+    open.setVersion(alice.version()).setHash(alice.hash());
+    RawClient bob = new RawClient(federation, BOB);
+    bob.request(ClientMessage.newBuilder().setOpen(open));
+    federation.await("he resumes", () -> !bob.received(ServerMessage::hasResumed).isEmpty());
+    federation.linkDown(B);
+    for (int i = 0; i < MISSED; i++) {
+      type(alice, "x");
+    }
+    awaitSaved(alice);
+    federation.runFor(ofSeconds(30));
+
+    federation.heal(B);
+    converge();
+
+    assertThat(bob.received(ServerMessage::hasLeap)).isEmpty();
+    assertThat(bob.received(ServerMessage::hasUpdate).getLast().getUpdate().getVersion())
+        .isEqualTo(alice.version());
   }
 
   @Test

@@ -247,8 +247,10 @@ final class Admission {
       viewer.close(Closed.Cause.DIVERGED);
       return;
     }
+    boolean straightAfterResumed = !viewer.resumed;
     sendResumed(viewer);
     if (admitted
+        && straightAfterResumed
         && viewer.open.getWriter() != 0
         && Leap.pays(document, version)
         && viewer.session.takesSnapshot(document)) {
