@@ -119,6 +119,7 @@ public final class LocalFederation implements AutoCloseable {
   /** Kills every process. Whatever was acknowledged is on disk already. */
   @Override
   public void close() {
+    processes().forEach(ManagedProcess::sendKill);
     processes().forEach(ManagedProcess::kill);
   }
 }

@@ -116,8 +116,16 @@ public final class ManagedProcess implements AutoCloseable {
   /** SIGKILL. Returns once the process is gone. */
   public synchronized void kill() {
     if (isRunning()) {
+      sendKill();
+      started().onExit().join();
+    }
+  }
+
+  /** Does not wait. On a busy machine the process may take seconds to go. */
+  synchronized void sendKill() {
+    if (isRunning()) {
       sample();
-      started().destroyForcibly().onExit().join();
+      started().destroyForcibly();
     }
   }
 
