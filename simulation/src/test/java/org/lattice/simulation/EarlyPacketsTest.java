@@ -28,8 +28,8 @@ class EarlyPacketsTest {
 
     // If each asked for a round at once, there would be about 280.
     assertThat(rounds() - before).isLessThan(250);
-    // It is 83 to 89 ms, by the links that are drawn.
-    assertThat(p99).isLessThanOrEqualTo(95);
+    // It would then be about 83 ms.
+    assertThat(p99).isLessThanOrEqualTo(90);
   }
 
   private long rounds() {

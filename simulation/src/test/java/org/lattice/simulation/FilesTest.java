@@ -9,6 +9,8 @@ import static org.lattice.simulation.Sharing.digestOf;
 import static org.lattice.simulation.Sharing.noise;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import org.lattice.document.Role;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.relay.fault.Parcel;
 
 class FilesTest extends Story {
   private static final int LARGE = 3_000_001;
@@ -57,6 +60,17 @@ class FilesTest extends Story {
     }
     federation.runFor(ofMinutes(3));
     assertThat(other.rows("eve@a.test", Keys.FILE) + other.rows(BOB, Keys.FILE)).isZero();
+
+    assertThat(speaksWithin(B, ofMinutes(5))).isTrue();
+    assertThat(speaksWithin(B, ofMinutes(2))).as("it rests for ever longer").isFalse();
+  }
+
+  /** Whether the domain sends more than heartbeats. Frames are sealed, so only sizes tell. */
+  private boolean speaksWithin(String domain, Duration time) {
+    List<Parcel> parcels = new ArrayList<>();
+    federation.relay().watchArrivals(parcels::add);
+    federation.runFor(time);
+    return parcels.stream().anyMatch(it -> it.from().equals(domain) && it.frame().length > 150);
   }
 
   @Test
@@ -67,8 +81,9 @@ class FilesTest extends Story {
     awaitSaved(alice);
     federation.heal(C);
     converge();
-    federation.runFor(ofMinutes(3));
+    federation.runFor(ofSeconds(5));
 
+    assertThat(speaksWithin(C, ofMinutes(3))).isFalse();
     assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
   }
 
@@ -147,15 +162,16 @@ class FilesTest extends Story {
     assertThatThrownBy(() -> pad.download(BOB, digest)).hasMessageContaining("No server");
   }
 
-  @Test
-  void aDomainThatIsInvitedAgainGetsTheFileThatItWasJustDenied() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 125}) // A search lasts for two minutes at most.
+  void aDomainThatIsInvitedAgainGetsTheFileThatItWasJustDenied(int secondsOutside) {
     federation.linkDown(C);
     String digest = pad.share(ALICE, noise(100));
     alice.edit(editor -> editor.removeParticipant(CAROL));
     awaitSaved(alice);
     federation.heal(C);
     federation.await("it is sought", () -> pad.rows(CAROL, Keys.FILE_DUE) == 1);
-    federation.runFor(ofSeconds(1));
+    federation.runFor(ofSeconds(secondsOutside));
 
     alice.edit(editor -> editor.setParticipant(CAROL, Role.EDITOR));
     awaitSaved(alice);

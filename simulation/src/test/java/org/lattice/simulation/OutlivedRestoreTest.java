@@ -129,7 +129,9 @@ class OutlivedRestoreTest extends ShardStory {
     assertThat(map().holding(0).nodes()).allMatch(node -> !moveRoot || node >= ShardMap.SEATS);
     assertThat(map().shards())
         .anyMatch(shard -> shard.nodes().stream().allMatch(node -> node >= ShardMap.SEATS));
-    return sharded.call(_ -> sharded.backUp(sharded.leader()));
+    ByteString backup = sharded.call(_ -> sharded.backUp(sharded.leader()));
+    sharded.nodes().forEach(node -> node.claimFreeBytes(1L << 40));
+    return backup;
   }
 
   private void hearLate(List<Integer> founders) {

@@ -46,6 +46,18 @@ class CommonsTest {
   }
 
   @Test
+  void whatOnePoolGivesBackAnotherMayTake() {
+    List<Pool.Claim> claims =
+        Stream.generate(() -> pools.getFirst().claim("owner" + owners++, _ -> {}))
+            .limit(100)
+            .toList();
+    claims.forEach(claim -> claim.set(10));
+    claims.subList(0, 70).forEach(claim -> claim.set(0));
+
+    assertThat(fill(pools.getLast())).isEqualTo(1300);
+  }
+
+  @Test
   void aFullPoolLeavesEveryOtherShardItsOwnPart() {
     assertThat(pools).map(this::fill).containsExactly(1600L, 200L, 200L, 200L);
   }

@@ -28,7 +28,7 @@ final class Campus implements AutoCloseable {
   /** Both the client's and SCIM's. */
   static final String SECRET = "a-secret-that-is-not-the-admins";
 
-  final FakeProvider provider = new FakeProvider();
+  final FakeProvider provider;
   final LocalDomain domain;
 
   /** A browser on its way to the provider. */
@@ -70,6 +70,11 @@ final class Campus implements AutoCloseable {
 
   /** {@code settings} gives each node's further lines, which begin in {@code [sign_on]}. */
   Campus(Path dir, IntFunction<String> settings) throws Exception {
+    this(dir, new FakeProvider(true), settings);
+  }
+
+  Campus(Path dir, FakeProvider provider, IntFunction<String> settings) throws Exception {
+    this.provider = provider;
     Layout layout = Layout.loopback(List.of("a.test"), 3, 1, 0).withFaultInjection();
     Deployment deployment = Deployment.write(layout, dir);
     List<LocalNode> nodes = new ArrayList<>();

@@ -32,15 +32,15 @@ final class FakeProvider implements AutoCloseable {
   private final HttpServer server;
   private volatile RSAKey key = newKey();
 
-  FakeProvider() throws IOException, JOSEException {
+  FakeProvider(boolean hasUserInfo) throws IOException, JOSEException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     serve(
         "/.well-known/openid-configuration",
         _ ->
             """
             {"issuer":"@","authorization_endpoint":"@/enter","token_endpoint":"@/token",
-             "userinfo_endpoint":"@/info",
-            "jwks_uri":"@/keys","subject_types_supported":["public"]}"""
+             %s"jwks_uri":"@/keys","subject_types_supported":["public"]}"""
+                .formatted(hasUserInfo ? "\"userinfo_endpoint\":\"@/info\"," : "")
                 .replace("@", issuer()));
     serve("/keys", _ -> new JWKSet(key).toString());
     serve(

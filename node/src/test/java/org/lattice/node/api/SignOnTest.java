@@ -107,6 +107,20 @@ class SignOnTest {
   }
 
   @Test
+  void aProviderNeedHaveNoUserInfo(@TempDir Path dir) throws Exception {
+    try (Campus own = new Campus(dir, new FakeProvider(false), _ -> OPEN)) {
+      var visit = own.new Visit();
+      var unverified = visit.claims("s1", "una@a.test").claim("email_verified", false);
+      refused(visit.finish(unverified), "not verified");
+      visit = own.new Visit();
+      refused(visit.finish(visit.claims("s1", "").claim("email", null)), "no claim named email");
+
+      assertThat(own.signOn("s1", "una@a.test").ok().at("/address")).isEqualTo("una@a.test");
+      assertThat(own.signOn("s1", "new@a.test").ok().at("/address")).isEqualTo("una@a.test");
+    }
+  }
+
+  @Test
   void aLinkedPersonNeedsNoUserInfoButMayNotHaveAnothers() throws Exception {
     named("s21", "vic@a.test").ok();
     for (String failure : List.of("401", "503", "nonsense")) {
