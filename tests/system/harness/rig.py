@@ -79,10 +79,14 @@ def call(port: int, method: str, path: str, token: str = "", body: object = None
 
 
 def steadily(attempt: Callable[[], tuple[int, Any]]) -> tuple[int, Any]:
-    """Repeats a call, for up to a minute, while it gets 503 or no answer."""
-    end = time.monotonic() + 60
-    while (answer := attempt())[0] in (0, 503) and time.monotonic() < end:
+    """Repeats a call, for up to a minute, while it gets 503 or no answer, and says so."""
+    began = time.monotonic()
+    first = answer = attempt()
+    while answer[0] in (0, 503) and time.monotonic() < began + 60:
         time.sleep(0.2)
+        answer = attempt()
+    if answer is not first:
+        print(f"Repeated for {time.monotonic() - began:.1f} s after {first!s:.160}")
     return answer
 
 
@@ -101,6 +105,7 @@ def lattice(*words: object, check: bool = True, given: bytes = b"",
         unserved = "is serving this command" in said or "this node is not serving" in said
         if not (check and done.returncode and unserved):
             break
+        print(f"Repeated lattice {words[0]} after {said!r:.160}")
     need(not check or done.returncode == 0, f"lattice {words}: {said}")
     return done.returncode, said
 

@@ -3,7 +3,7 @@
 import re
 import subprocess
 
-from rig import LATTICE, Domain, Node, Rig, need, steadily, until, within
+from rig import LATTICE, Domain, Node, Rig, need, until, within
 
 
 def allow_splits(domain: Domain) -> None:
@@ -36,8 +36,15 @@ def split(domain: Domain, shard: int) -> None:
     asked = domain.serving()
     until("no split is under way", lambda: count(asked))
     goal = count(asked) + 1
-    answer = steadily(lambda: asked.admin("POST", f"/shards/{shard}/halve"))
-    need(answer[0] == 204, f"shard {shard} was not split: {answer}")
+
+    def is_taken() -> bool:
+        """Only a call that was turned away at the door is repeated. Any other may have split."""
+        answer = asked.admin("POST", f"/shards/{shard}/halve")
+        need(answer[0] == 204 or "this node is not serving" in str(answer),
+             f"shard {shard} was not split: {answer}")
+        return answer[0] == 204
+
+    until("the split is taken", is_taken)
     running = [node for node in domain.nodes if node.running()]
     need(within(60, lambda: all(count(node) == goal and node.ready() for node in running)),
          f"the split of shard {shard} does not end")

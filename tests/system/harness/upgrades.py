@@ -1,8 +1,11 @@
 """The operator's steps that the cases about an upgrade from the last release share."""
 
 import signal
+import time
+from pathlib import Path
 
-from rig import Domain, Node, Rig, each, need, release, within
+import shards
+from rig import CONTROL, LATTICE, Domain, Node, Rig, each, need, release, within
 
 OLD = release("0.3.0")
 
@@ -49,3 +52,34 @@ def refusal(node: Node, launcher: str) -> str:
 
 def finish(node: Node, check: bool = True) -> tuple[int, str]:
     return node.cli("finish-upgrade", check=check)
+
+
+def upgrade(domain: Domain) -> None:
+    for node in domain.nodes:
+        install(node, LATTICE)
+    finish(domain.nodes[0])
+
+
+def upgraded_after_a_backup(rig: Rig) -> tuple[Domain, str, Path]:
+    """A domain of three, Ann's conversation, and the backup with which it can go back."""
+    domain = rig.domain("alpha.test", 3, OLD)
+    rig.federate()
+    domain.add("ann")
+    pad = domain.create("ann", "pad")
+    domain.nodes[0].cli("backup", backup := rig.folder / "backup")
+    upgrade(domain)
+    return domain, pad, backup
+
+
+def with_left_behind_folders(rig: Rig) -> tuple[Domain, str]:
+    """It was split, except in the control, went back, was upgraded again, and gained a node."""
+    domain, pad, backup = upgraded_after_a_backup(rig)
+    time.sleep(5)
+    if not CONTROL:
+        shards.split(domain, 0)
+    restore(domain, backup, [OLD] * 3)
+    upgrade(domain)
+    time.sleep(5)
+    shards.add_node(rig, domain, 3)
+    need(within(90, domain.serves), "node 3 does not serve")
+    return domain, pad

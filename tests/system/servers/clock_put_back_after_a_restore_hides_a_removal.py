@@ -6,25 +6,18 @@ between two restores of the second. Both must stay out. The control has no wrong
 libfaketime.
 """
 
-import glob
-import os
-from unittest.mock import patch
-
 from access import back_up, reads_new_text, remove, restore
-from rig import CONTROL, Rig, main, need
+from preloaded import wrong_clock
+from rig import Rig, main
 
 
 def story(rig: Rig) -> str | None:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
     alpha = rig.domain("alpha.test", 1)
     rig.federate()
     for name in ("alice", "mallory", "oscar"):
         alpha.add(name)
     pad = alpha.create("alice", "pad", "mallory@alpha.test", "oscar@alpha.test")
-    clock = {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else "+1h",
-             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    with patch.dict(os.environ, clock):
+    with wrong_clock("+1h"):
         alpha.stop()
         alpha.start()
         alpha.post("alice", pad, "ahead")

@@ -5,26 +5,19 @@ restored, Mallory is removed, and it is restored again over intact data. Mallory
 The control has no wrong clock. It needs libfaketime.
 """
 
-import glob
-import os
-from unittest.mock import patch
-
 from access import back_up, reads_new_text, remove, restore
-from rig import CONTROL, Rig, main, need
+from preloaded import wrong_clock
+from rig import Rig, main
 
 
 def story(rig: Rig) -> str | None:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
     alpha = rig.domain("alpha.test", 1)
     rig.federate()
     alpha.add("alice")
     alpha.add("mallory")
     pad = alpha.create("alice", "pad", "mallory@alpha.test")
     alpha.stop()
-    clock = {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else "+1h",
-             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    with patch.dict(os.environ, clock):
+    with wrong_clock("+1h"):
         alpha.start()
     alpha.post("alice", pad, "ahead")
     alpha.stop()

@@ -6,19 +6,9 @@ It must not call her unknown, since Alice could then take over. The control has 
 needs libfaketime.
 """
 
-import glob
-import os
-from unittest.mock import patch
-
 from access import back_up, give, remove, restore, roles
-from rig import CONTROL, Rig, main, need, until, within
-
-
-def clock(offset: str) -> dict[str, str]:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
-    return {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else offset,
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+from preloaded import wrong_clock
+from rig import Rig, main, until, within
 
 
 def story(rig: Rig) -> str | None:
@@ -27,7 +17,7 @@ def story(rig: Rig) -> str | None:
     alpha.add("alice")
     beta.add("bob")
     alpha.stop()
-    with patch.dict(os.environ, clock("+1h")):
+    with wrong_clock("+1h"):
         alpha.start()
     pad = alpha.create("alice", "pad", "bob@beta.test")
     alpha.stop()

@@ -8,7 +8,7 @@ In the control this release makes the cut.
 
 from access import back_up, restore
 from links import cut, mend
-from rig import CONTROL, LATTICE, Domain, Rig, main, need, release, until, within
+from rig import CONTROL, LATTICE, Domain, Rig, main, release, until, within
 from sockets import Socket, Writer
 
 
@@ -65,10 +65,12 @@ def story(rig: Rig) -> str | None:
     host.cli("finish-upgrade")
     within(120, lambda: verify()[0] == 0)
     code, said = verify()
+    if code:
+        return f"after the upgrade, {said}"
 
     take_the_abandoned_branch_first()
-    need(verify()[0] == 0, "a restore by this release does not heal it")
-    return f"after the upgrade, {said}" if code else None
+    code, said = verify()
+    return f"after a restore by this release, {said}" if code else None
 
 
 if __name__ == "__main__":

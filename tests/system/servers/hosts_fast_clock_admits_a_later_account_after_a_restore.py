@@ -5,20 +5,11 @@ is put right. Beta makes the account, which has no access. Beta is restored whil
 the account is added again. The control has no wrong clock. It needs libfaketime.
 """
 
-import glob
-import os
 import time
-from unittest.mock import patch
 
 from access import back_up, restore
-from rig import CONTROL, Rig, main, need, until
-
-
-def clock(offset: str) -> dict[str, str]:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
-    return {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else offset,
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+from preloaded import wrong_clock
+from rig import Rig, main, need, until
 
 
 def story(rig: Rig) -> str | None:
@@ -28,7 +19,7 @@ def story(rig: Rig) -> str | None:
     beta.add("bob")
     backup = back_up(beta)
     alpha.stop()
-    with patch.dict(os.environ, clock("+1h")):
+    with wrong_clock("+1h"):
         alpha.start()
     pad = alpha.create("alice", "pad", "bob@beta.test", "sam@beta.test")
 

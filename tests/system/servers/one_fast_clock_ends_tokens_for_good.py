@@ -4,19 +4,10 @@ Ann's hook has a week left. One node starts with its clock a month ahead, leads,
 with the right time. The control has no wrong clock. It needs libfaketime.
 """
 
-import glob
-import os
 import time
-from unittest.mock import patch
 
-from rig import CONTROL, Rig, call, main, need, steadily, until
-
-
-def clock(offset: str) -> dict[str, str]:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
-    return {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else offset,
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+from preloaded import wrong_clock
+from rig import Rig, call, main, need, steadily, until
 
 
 def story(rig: Rig) -> str | None:
@@ -34,7 +25,7 @@ def story(rig: Rig) -> str | None:
 
     need(posts() == [200] * 3, "the hook does not work at first")
     wrong.stop()
-    with patch.dict(os.environ, clock("+30d")):
+    with wrong_clock("+30d"):
         wrong.start()
     until("all serve", alpha.serves)
     alpha.lead_by(wrong)

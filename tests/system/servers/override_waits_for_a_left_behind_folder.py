@@ -9,32 +9,13 @@ it went back.
 
 import time
 
-import shards
-from rig import CONTROL, LATTICE, Rig, main, need, until, within
-from upgrades import OLD, finish, install, restore
+from rig import LATTICE, Rig, main, until, within
+from upgrades import install, with_left_behind_folders
 
 
 def story(rig: Rig) -> str | None:
-    domain = rig.domain("alpha.test", 3, OLD)
-    first, second, third = domain.nodes
-    rig.federate()
-    domain.add("ann")
-    pad = domain.create("ann", "pad")
-    first.cli("backup", backup := rig.folder / "backup")
-
-    def upgrade() -> None:
-        for node in domain.nodes:
-            install(node, LATTICE)
-        finish(first)
-        time.sleep(5)
-
-    upgrade()
-    if not CONTROL:
-        shards.split(domain, 0)
-    restore(domain, backup, [OLD] * 3)
-    upgrade()
-    shards.add_node(rig, domain, 3)
-    need(within(90, domain.serves), "node 3 does not serve")
+    domain, pad = with_left_behind_folders(rig)
+    first, second, third, _ = domain.nodes
     for node in first, second, third:
         install(node, LATTICE)
     domain.post("ann", pad, "second")

@@ -9,9 +9,9 @@ With --control the domain is not restored first.
 """
 
 import os
-import subprocess
 
 import shards
+from preloaded import compiled
 from rig import CONTROL, Node, Rig, each, main, need, within
 
 SLOW_DISK = """
@@ -24,11 +24,9 @@ SLOW(fsync) SLOW(fdatasync)
 
 
 def story(rig: Rig) -> str | None:
-    library, flag = rig.folder / "slow.so", rig.folder / "slow"
-    subprocess.run(["gcc", "-D_GNU_SOURCE", f'-DFLAG="{flag}"',
-                    f"-DMS={os.environ.get('SYNC_MS', 500)}",
-                    "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_DISK.encode(),
-                   check=True)
+    flag = rig.folder / "slow"
+    library = compiled(rig, SLOW_DISK, "-D_GNU_SOURCE", f'-DFLAG="{flag}"',
+                       f"-DMS={os.environ.get('SYNC_MS', 500)}")
     domain = rig.domain("alpha.test", 3)
     first = list(domain.nodes)
     rig.federate()
@@ -49,7 +47,7 @@ def story(rig: Rig) -> str | None:
     pad = domain.create("ann", "pad")
     domain.post("ann", pad, "second")
 
-    os.environ["LD_PRELOAD"] = str(library)
+    os.environ["LD_PRELOAD"] = library
     for cuts in range(1, 5):
         each(Node.lose_power, first)
         flag.touch()

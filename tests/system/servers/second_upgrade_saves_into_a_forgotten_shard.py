@@ -12,18 +12,11 @@ import time
 import shards
 from rig import CONTROL, LATTICE, HarnessError, Node, Rig, main, need
 from sockets import Socket, Writer
-from upgrades import OLD, finish, install, restore
+from upgrades import OLD, install, restore, upgraded_after_a_backup
 
 
 def story(rig: Rig) -> str | None:
-    domain = rig.domain("alpha.test", 3, OLD)
-    rig.federate()
-    domain.add("ann")
-    pad = domain.create("ann", "pad")
-    domain.nodes[0].cli("backup", backup := rig.folder / "backup")
-    for node in domain.nodes:
-        install(node, LATTICE)
-    finish(domain.nodes[0])
+    domain, pad, backup = upgraded_after_a_backup(rig)
     time.sleep(3)
     if not CONTROL:
         shards.split(domain, 0)

@@ -6,18 +6,15 @@ upgraded alpha, restored from before it went back, must take gamma's post or ask
 control has no wrong clock. It needs libfaketime.
 """
 
-import glob
 import os
-from unittest.mock import patch
 
-from rig import CONTROL, LATTICE, Rig, main, need, release, within
+from preloaded import wrong_clock
+from rig import LATTICE, Rig, main, need, release, within
 
 OLD = release("0.2.0")
 
 
 def story(rig: Rig) -> str | None:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
     alpha = rig.domain("alpha.test", 1, OLD)
     beta, gamma = rig.domain("beta.test", 1), rig.domain("gamma.test", 1)
     rig.federate()
@@ -45,9 +42,7 @@ def story(rig: Rig) -> str | None:
     node.cli("backup", rig.folder / "new")
     beta.stop()
     gamma.start()
-    clock = {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else "-10m",
-             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    with patch.dict(os.environ, clock):
+    with wrong_clock("-10m"):
         restore("old", OLD)
     post_without("beta.test", "kept")
     saved = ["first", "kept"]

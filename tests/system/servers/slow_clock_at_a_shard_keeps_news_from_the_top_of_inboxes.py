@@ -3,21 +3,15 @@
 The host is split, and one of its nodes' clocks is two minutes slow. That node leads the hosted
 shard, and another leads the shard that has the link. The control has no wrong clock. It needs
 libfaketime.
-
-Tags: known issue
 """
 
-import glob
-import os
 import time
-from unittest.mock import patch
 
-from rig import CONTROL, Rig, main, need, until, within
+from preloaded import clock_in
+from rig import CONTROL, Rig, main, until, within
 
 
 def story(rig: Rig) -> str | None:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
     alpha, beta = rig.domain("alpha.test", 3), rig.domain("beta.test", 1)
     alpha.trust(beta)
     beta.trust(alpha)
@@ -25,10 +19,9 @@ def story(rig: Rig) -> str | None:
     clocks = [node.config.with_suffix(".clock") for node in alpha.nodes]
     for node, clock in zip(alpha.nodes, clocks):
         clock.write_text("+0\n")
-        with patch.dict(os.environ, LD_PRELOAD=library[0], FAKETIME_TIMESTAMP_FILE=str(clock),
-                        FAKETIME_CACHE_DURATION="1", FAKETIME_DONT_FAKE_MONOTONIC="1",
-                        FAKETIME_FORCE_MONOTONIC_FIX="0"):
+        with clock_in(clock):
             node.start()
+    alpha.found()
     beta.start()
     until("all serve", alpha.serves)
     alpha.add("ann")

@@ -4,21 +4,12 @@ The socket's own node has the right time, and answers 401 to that token over HTT
 no wrong clock. It needs libfaketime.
 """
 
-import glob
-import os
 import time
 from contextlib import suppress
-from unittest.mock import patch
 
-from rig import CONTROL, HarnessError, Rig, call, main, need, until
+from preloaded import wrong_clock
+from rig import HarnessError, Rig, call, main, until
 from sockets import Socket, Writer
-
-
-def clock(offset: str) -> dict[str, str]:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
-    return {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else offset,
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
 
 
 def story(rig: Rig) -> str | None:
@@ -27,7 +18,7 @@ def story(rig: Rig) -> str | None:
     alpha.add("ann")
     pad, (right, _, slow) = alpha.create("ann", "pad"), alpha.nodes
     slow.stop()
-    with patch.dict(os.environ, clock("-4m")):
+    with wrong_clock("-4m"):
         slow.start()
     until("all serve", alpha.serves)
     alpha.lead_by(slow)

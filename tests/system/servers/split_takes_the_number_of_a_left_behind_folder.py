@@ -9,32 +9,13 @@ With --control the domain had not split before it went back.
 
 import time
 
-import shards
-from rig import CONTROL, LATTICE, Rig, main, need, within
-from upgrades import OLD, finish, install, restore, start
+from rig import LATTICE, Rig, main, need, within
+from upgrades import install, start, with_left_behind_folders
 
 
 def story(rig: Rig) -> str | None:
-    domain = rig.domain("alpha.test", 3, OLD)
-    first, *others = domain.nodes
-    rig.federate()
-    domain.add("ann")
-    pad = domain.create("ann", "pad")
-    first.cli("backup", backup := rig.folder / "backup")
-
-    def upgrade() -> None:
-        for node in domain.nodes:
-            install(node, LATTICE)
-        finish(first)
-        time.sleep(5)
-
-    upgrade()
-    if not CONTROL:
-        shards.split(domain, 0)
-    restore(domain, backup, [OLD] * 3)
-    upgrade()
-    shards.add_node(rig, domain, 3)
-    need(within(90, domain.serves), "node 3 does not serve")
+    domain, pad = with_left_behind_folders(rig)
+    first, *others, _ = domain.nodes
     first.stop()
     first.cli("replace-node")
     start(first, LATTICE)

@@ -5,9 +5,7 @@ Node 2 should try again, as it does after any other failed sync, and serve both 
 In the control the library fails nothing.
 """
 
-import os
-import subprocess
-
+from preloaded import compiled, preloading
 from rig import CONTROL, Rig, main, need, steadily, within
 
 SHIM = r"""
@@ -32,16 +30,14 @@ int fsync(int file) {
 
 
 def story(rig: Rig) -> str | None:
-    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", rig.folder / "disk.so"],
-                   input=SHIM.encode(), check=True)
     alpha = rig.domain("alpha.test", 3)
     first, second, third = alpha.nodes
     for server in rig.relay, first, second:
         server.start()
-    os.environ.update(LD_PRELOAD=str(rig.folder / "disk.so"),
-                      FAIL_ONCE="" if CONTROL else str(third.data.resolve() / "shards/1"))
-    third.start()
-    del os.environ["LD_PRELOAD"]
+    failing = "" if CONTROL else str(third.data.resolve() / "shards/1")
+    with preloading(compiled(rig, SHIM), FAIL_ONCE=failing):
+        third.start()
+    alpha.found()
     need(within(120, alpha.serves), "the domain does not serve")
     alpha.add("ann")
     alpha.create("ann", "pad")

@@ -6,17 +6,13 @@ a restore of the backup that holds them must keep them. The control has no wrong
 libfaketime.
 """
 
-import glob
-import os
 import time
-from unittest.mock import patch
 
-from rig import CONTROL, Rig, main, need, within
+from preloaded import wrong_clock
+from rig import Rig, main, need, within
 
 
 def story(rig: Rig) -> str | None:
-    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    need(library, "libfaketime is not installed")
     alpha, beta, gamma = (rig.domain(name + ".test", 1) for name in ("alpha", "beta", "gamma"))
     rig.federate()
     for domain, user in ((alpha, "alice"), (beta, "bob"), (gamma, "carol")):
@@ -34,9 +30,7 @@ def story(rig: Rig) -> str | None:
     node.cli("backup", rig.folder / "first")
     for domain in (alpha, beta, gamma):
         domain.stop()
-    clock = {"LD_PRELOAD": library[0], "FAKETIME": "+0" if CONTROL else "+1h",
-             "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
-    with patch.dict(os.environ, clock):
+    with wrong_clock("+1h"):
         alpha.start()
         beta.start()
     time.sleep(15)  # Each hears the other's clock.

@@ -5,8 +5,8 @@ It needs cc, for a library that fails each read of a file whose sticky bit is se
 """
 
 import os
-import subprocess
 
+from preloaded import compiled
 from rig import CONTROL, Node, Rig, each, main, within
 
 FAULT = """
@@ -24,10 +24,7 @@ ssize_t pread64(int fd, void *to, size_t count, off_t at) {
 
 
 def story(rig: Rig) -> str | None:
-    library = rig.folder / "fault.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAULT.encode(),
-                   check=True)
-    os.environ["LD_PRELOAD"] = str(library)
+    os.environ["LD_PRELOAD"] = compiled(rig, FAULT)
     alpha = rig.domain("alpha.test", 3)
     rig.federate()
     alpha.add("alice")

@@ -6,9 +6,9 @@ It needs cc, for a library that fails each write to a file whose sticky bit is s
 
 import os
 import stat
-import subprocess
 import time
 
+from preloaded import compiled
 from rig import CONTROL, Rig, main, need, within
 
 FAULT = """
@@ -26,10 +26,7 @@ ssize_t pwrite64(int fd, const void *from, size_t count, off_t at) {
 
 
 def story(rig: Rig) -> str | None:
-    library = rig.folder / "fault.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=FAULT.encode(),
-                   check=True)
-    os.environ["LD_PRELOAD"] = str(library)
+    os.environ["LD_PRELOAD"] = compiled(rig, FAULT)
     alpha = rig.domain("alpha.test", 3)
     rig.federate()
     alpha.add("alice")
