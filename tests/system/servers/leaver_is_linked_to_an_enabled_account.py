@@ -8,8 +8,6 @@ Each person has an old account, and a second that the directory made, as in bug 
 Right: the link or `enable` gets 409, as docs/people.md says. Wrong: 204, and it is enabled.
 
 --control: both leave only after their links are in place.
-
-Tags: known issue
 """
 
 from typing import Any

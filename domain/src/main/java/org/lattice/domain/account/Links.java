@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Identity;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Store;
 
 /**
  * Finds the account of someone whom a provider knows. Only the account's own row links the two. The
@@ -29,6 +32,13 @@ public final class Links {
     return row == null ? null : new String(row, UTF_8);
   }
 
+  /** The account that is linked to the identity. */
+  public static Optional<AccountRow> account(Store store, Identity identity) {
+    return Optional.ofNullable(store.get(key(identity)))
+        .map(name -> new AccountRows(store).get(new String(name, UTF_8)))
+        .filter(row -> row.getIdentity().equals(identity));
+  }
+
   /** The limits are those of OpenID Connect Core, section 2. */
   public static Identity identity(String issuer, String subject) {
     checkArgument(
@@ -39,6 +49,11 @@ public final class Links {
 
   public static boolean isSubject(String text) {
     return text.matches("[ -~]{1,255}") && text.equals(text.strip());
+  }
+
+  /** For an identity that is linked to nobody: its next link counts as a move from that account. */
+  public static void leaveWith(AccountChange change, Identity identity, String name) {
+    change.write(row(identity, name));
   }
 
   static Row row(Identity identity, String name) {

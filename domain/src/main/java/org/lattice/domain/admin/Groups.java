@@ -11,16 +11,22 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.platform.Store;
 
@@ -82,9 +88,20 @@ public final class Groups {
         });
   }
 
-  /** Many changes take several log entries, so a failure may leave some of them made. */
+  /**
+   * Follows the writing of the group's row. Many changes take several log entries, so a failure may
+   * leave some of them made.
+   */
   public CompletableFuture<Void> change(
-      String group, Map<String, String> added, Collection<String> removed) {
+      ResourceRow group, Map<String, String> added, Collection<String> removed) {
+    return change(group.getId(), group, added, removed);
+  }
+
+  private CompletableFuture<Void> change(
+      String group,
+      @Nullable ResourceRow written,
+      Map<String, String> added,
+      Collection<String> removed) {
     Iterator<Row> rows =
         Iterators.concat(
             removed.stream().map(id -> Stored.delete(Keys.GROUP_MEMBER.of(group, id))).iterator(),
@@ -95,38 +112,52 @@ public final class Groups {
                             Keys.GROUP_MEMBER.of(group, one.getKey()),
                             ByteString.copyFromUtf8(one.getValue())))
                 .iterator());
-    return write(group, Iterators.partition(rows, ROWS_PER_STEP));
+    return write(group, written, Iterators.partition(rows, ROWS_PER_STEP));
   }
 
   /** Leaves the group with exactly these, and writes only what differs. */
-  public CompletableFuture<Void> replace(String group, Map<String, String> members) {
+  public CompletableFuture<Void> replace(ResourceRow group, Map<String, String> members) {
+    return replace(group.getId(), group, members);
+  }
+
+  private CompletableFuture<Void> replace(
+      String group, @Nullable ResourceRow written, Map<String, String> members) {
     Map<String, String> added = new LinkedHashMap<>(members);
     List<String> removed = new ArrayList<>();
     return walk(group, (_, row) -> added.remove(row.getKey()) != null || removed.add(row.getKey()))
-        .thenCompose(_ -> change(group, added, removed));
+        .thenCompose(_ -> change(group, written, added, removed));
   }
 
   /** Returns whether there was such a group. */
   public CompletableFuture<Boolean> remove(String group) {
     return AccountLog.changeOnceUpgraded(domain, change -> Resources.GROUPS.remove(change, group))
-        .thenCompose(found -> replace(group, Map.of()).thenApply(_ -> found));
+        .thenCompose(found -> replace(group, null, Map.of()).thenApply(_ -> found));
   }
 
-  private CompletableFuture<Void> write(String group, Iterator<List<Row>> entries) {
+  private CompletableFuture<Void> write(
+      String group, @Nullable ResourceRow written, Iterator<List<Row>> entries) {
     if (!entries.hasNext()) {
       return completedFuture(null);
     }
     List<Row> rows = entries.next();
-    return AccountLog.change(
-            domain,
-            change -> {
-              // Every later call rewrites this row, so an entry that is held up takes no effect.
-              var _ = Resources.GROUPS.find(change::read, group);
-              rows.forEach(change::write);
-              change.letShardsLag();
-              return true;
-            })
-        .thenCompose(_ -> write(group, entries));
+    Function<AccountChange, Boolean> fill =
+        change -> {
+          // Every later call rewrites this row. Until one has, this call is never too late.
+          if (!Objects.equals(
+              asSent(Resources.GROUPS.find(change::read, group)), asSent(written))) {
+            domain.requireCaller();
+          }
+          rows.forEach(change::write);
+          change.letShardsLag();
+          return true;
+        };
+    return domain
+        .call(services -> AccountLog.change(services, fill))
+        .thenCompose(_ -> write(group, written, entries));
+  }
+
+  private static Optional<ResourceRow> asSent(@Nullable ResourceRow group) {
+    return Optional.ofNullable(group).map(row -> row.toBuilder().clearIndexKeys().build());
   }
 
   /** Visits each row's id and account, while the visitor returns true. */

@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class Provisioning {
 
   private final DomainAccess domain;
   private final Naming naming;
+  private final Function<ResourceRow, Optional<Identity>> identities;
 
   /** A group is always {@code active}. */
   public record Resource(ResourceRow row, boolean active) {}
@@ -55,14 +57,10 @@ public final class Provisioning {
    *
    * @param displayName null to leave it as it is
    * @param identity null unless it is new or has changed
-   * @param earlier the identity that the resource had until now
    * @param active null to leave it as it is
    */
   public record User(
-      @Nullable String displayName,
-      @Nullable Identity identity,
-      @Nullable Identity earlier,
-      @Nullable Boolean active) {}
+      @Nullable String displayName, @Nullable Identity identity, @Nullable Boolean active) {}
 
   /**
    * How a user who is linked to no account gets one.
@@ -73,9 +71,12 @@ public final class Provisioning {
    */
   public record Naming(boolean adopts, @Nullable List<String> domains) {}
 
-  public Provisioning(DomainAccess domain, Naming naming) {
+  /** {@code identities} says whom a user's resource stands for. */
+  public Provisioning(
+      DomainAccess domain, Naming naming, Function<ResourceRow, Optional<Identity>> identities) {
     this.domain = domain;
     this.naming = naming;
+    this.identities = identities;
   }
 
   public CompletableFuture<Optional<Resource>> find(Resources kind, String id) {
@@ -132,7 +133,7 @@ public final class Provisioning {
   }
 
   /** The account stays, disabled, so that nobody else gets its address. */
-  public CompletableFuture<Boolean> removeUser(String id, @Nullable Identity identity) {
+  public CompletableFuture<Boolean> removeUser(String id) {
     return AccountLog.changeOnceUpgraded(
         domain,
         change -> {
@@ -142,7 +143,7 @@ public final class Provisioning {
             AccountRow.Builder row = change.guarded().get(old.getName()).toBuilder();
             setActive(row, false);
             change.put(old.getName(), row.clearResource());
-            setActiveWhereLinked(change, identity, old.getName(), false);
+            setActiveWhereLinked(change, old, false);
           }
           return old != null;
         });
@@ -177,11 +178,17 @@ public final class Provisioning {
           name);
       row.setIdentity(identity);
     }
+    ResourceRow.Builder next = draft.next().toBuilder().setName(name);
+    if (requireNonNull(domain.services()).ledger().format() < AccountRows.FORMAT_WITH_LEAVERS) {
+      next.clearLastExternalId();
+    }
     if (user.active() != null) {
       setActive(row, user.active());
-      setActiveWhereLinked(change, identity == null ? user.earlier() : null, name, user.active());
     }
-    if (row.getDisabled()) {
+    AccountRow linked =
+        identity == null ? setActiveWhereLinked(change, next.build(), user.active()) : null;
+    boolean active = !(linked == null || row.hasIdentity() ? row.build() : linked).getDisabled();
+    if (row.getDisabled() || !active) {
       // It may repeat a call that failed while it waited for every shard.
       change.awaitEarlierLeaders();
     }
@@ -189,7 +196,7 @@ public final class Provisioning {
       row.setDisplayName(user.displayName());
     }
     change.put(name, row.setResource(draft.next().getId()));
-    return new Resource(draft.next().toBuilder().setName(name).build(), !row.getDisabled());
+    return new Resource(next.build(), active);
   }
 
   private String accountFor(AccountChange change, Draft draft, @Nullable String linked) {
@@ -208,7 +215,7 @@ public final class Provisioning {
     if (row == null) {
       return name;
     }
-    boolean provisioned = Resources.USERS.find(change::read, row.getResource()) != null;
+    boolean provisioned = Resources.USERS.has(change, row.getResource(), Term.ANY);
     if (provisioned && linked != null) {
       throw linkedTo(linked);
     }
@@ -224,17 +231,26 @@ public final class Provisioning {
     return new AccountConflictException("That externalId belongs to the account " + holder + ".");
   }
 
-  /** The operator may have moved a user's link away from the account that has their resource. */
-  private void setActiveWhereLinked(
-      AccountChange change, @Nullable Identity identity, String own, boolean active) {
+  /**
+   * The operator may have moved a user's link away from the account that has their resource.
+   * Returns the other account, if there is one.
+   */
+  private @Nullable AccountRow setActiveWhereLinked(
+      AccountChange change, ResourceRow user, @Nullable Boolean active) {
+    Identity identity = identities.apply(user).orElse(null);
     String holder = identity == null ? null : Links.holder(change, identity);
-    if (holder != null && !holder.equals(own)) {
-      AccountRow.Builder row = change.guarded().get(holder).toBuilder();
-      if (!active || row.getResource().isEmpty()) {
-        setActive(row, active);
-        change.put(holder, row);
-      }
+    if (identity != null && holder == null && Boolean.FALSE.equals(active)) {
+      Links.leaveWith(change, identity, user.getName());
     }
+    if (holder == null || holder.equals(user.getName())) {
+      return null;
+    }
+    AccountRow.Builder row = change.guarded().get(holder).toBuilder();
+    if (active != null && (!active || row.getResource().isEmpty())) {
+      setActive(row, active);
+      change.put(holder, row);
+    }
+    return row.build();
   }
 
   /** It never enables an account that an operator or a restore has disabled. */
@@ -248,13 +264,19 @@ public final class Provisioning {
     }
   }
 
-  private static Optional<Resource> read(Store store, Resources kind, String id) {
+  private Optional<Resource> read(Store store, Resources kind, String id) {
     return Optional.ofNullable(kind.find(store::get, id))
         .map(
             row ->
                 new Resource(
-                    row,
-                    kind == Resources.GROUPS
-                        || !new AccountRows(store).get(row.getName()).getDisabled()));
+                    row, kind == Resources.GROUPS || !accountInUse(store, row).getDisabled()));
+  }
+
+  /** The one that a user signs in to. */
+  private AccountRow accountInUse(Store store, ResourceRow user) {
+    AccountRow own = new AccountRows(store).get(user.getName());
+    return own.hasIdentity()
+        ? own
+        : identities.apply(user).flatMap(identity -> Links.account(store, identity)).orElse(own);
   }
 }

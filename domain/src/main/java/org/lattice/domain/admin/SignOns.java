@@ -1,8 +1,10 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,9 +18,11 @@ import org.lattice.domain.account.Expiries;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.account.Tokens;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Identity;
 import org.lattice.domain.service.DomainAccess;
+import org.lattice.platform.Store;
 
 /** Accounts that are linked to people whom a provider knows. See journal/sign-on.md. */
 public final class SignOns {
@@ -101,8 +105,7 @@ public final class SignOns {
         .thenAccept(_ -> {});
   }
 
-  private static void link(
-      AccountChange change, Link link, Set<String> listed, boolean removePassword) {
+  private void link(AccountChange change, Link link, Set<String> listed, boolean removePassword) {
     AccountRow old = change.guarded().find(link.name());
     checkArgument(old != null, "there is no account named %s", link.name());
     AccountRow.Builder row = old.toBuilder().clearIdentity();
@@ -112,7 +115,7 @@ public final class SignOns {
         throw new AccountConflictException(
             "The subject given for %s is linked to %s.".formatted(link.name(), holder));
       }
-      requireMovable(change, link.identity(), link.name());
+      move(change, link.identity(), link.name(), row);
       row.setIdentity(link.identity());
       if (removePassword) {
         row.clearPasswordHash();
@@ -134,23 +137,37 @@ public final class SignOns {
   }
 
   /** A link must not take someone out of their directory's reach. */
-  private static void requireMovable(AccountChange change, Identity identity, String name) {
+  private void move(AccountChange change, Identity identity, String name, AccountRow.Builder to) {
     String former = Links.lastHolder(change, identity);
     if (former == null || former.equals(name)) {
       return;
     }
     AccountRow from = change.guarded().get(former);
-    AccountRow to = change.guarded().get(name);
-    if ((from.getDeactivated() || from.getLeft()) && !to.getDisabled()) {
+    boolean hasLeft = from.getDeactivated() || from.getLeft();
+    if (hasLeft && !to.getDisabled()) {
       throw new AccountConflictException(
           "The directory has deactivated the subject given for %s, as %s. Enable that account first."
               .formatted(name, former));
     }
-    if (!from.getResource().isEmpty() && !to.getResource().isEmpty()) {
+    Resources.Term subject = new Resources.Term("externalId", identity.getSubject());
+    if (!to.getResource().isEmpty()
+        && !Resources.USERS.has(change, to.getResource(), subject)
+        && isProvisioned(subject)) {
       throw new AccountConflictException(
-          "The directory has %s and %s as two users. Delete one of them there first."
-              .formatted(former, name));
+          "The directory has %s and the subject given for it as two users. Delete one of them there first."
+              .formatted(name));
     }
+    if (hasLeft && !to.getDeactivated()) {
+      Accounts.markAsLeft(domain, to);
+    }
+  }
+
+  private boolean isProvisioned(Resources.Term term) {
+    byte[] prefix = Resources.USERS.prefix(term);
+    List<byte[]> first = new ArrayList<>();
+    Store store = requireNonNull(domain.services()).ledger().store();
+    store.scan(prefix, Keys.end(prefix), (key, _) -> !first.add(key));
+    return !first.isEmpty();
   }
 
   /** An account is never found by its name, which the provider may have given to someone new. */

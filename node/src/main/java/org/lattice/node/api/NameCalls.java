@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +67,8 @@ final class NameCalls {
 
   static CompletableFuture<Response> group(Call call) {
     String id = call.request().parameter("id");
-    return new Provisioning(call.domain(), new Provisioning.Naming(false, null))
+    return new Provisioning(
+            call.domain(), new Provisioning.Naming(false, null), _ -> Optional.empty())
         .find(Resources.GROUPS, id)
         .thenApply(
             found -> found.orElseThrow(() -> HttpException.notFound("There is no such group.")))

@@ -50,7 +50,7 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
 
   CompletableFuture<Response> delete(Request request) {
     String id = request.parameter("id");
-    return (kind == Kind.USER ? removeUser(id) : reads.groups().remove(id))
+    return (kind == Kind.USER ? reads.provisioning().removeUser(id) : reads.groups().remove(id))
         .thenApply(
             found -> {
               if (!found) {
@@ -61,20 +61,22 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
             });
   }
 
-  private CompletableFuture<Boolean> removeUser(String id) {
-    return reads
-        .provisioning()
-        .find(kind.rows, id)
-        .thenApply(found -> found.map(user -> user.row().getJson()).orElse("{}"))
-        .thenCompose(
-            json -> reads.worker().run(() -> Edit.text(ScimJson.parse(json), "externalId")))
-        .thenCompose(subject -> reads.provisioning().removeUser(id, stored(subject)));
+  /** Whom a stored user stands for. */
+  static Optional<Identity> identity(@Nullable String issuer, ResourceRow user) {
+    return issuer == null
+        ? Optional.empty()
+        : Optional.of(lastExternalId(user))
+            .filter(Links::isSubject)
+            .map(subject -> Links.identity(issuer, subject));
   }
 
-  private @Nullable Identity stored(String externalId) {
-    return issuer != null && Links.isSubject(externalId)
-        ? Links.identity(issuer, externalId)
-        : null;
+  private static String lastExternalId(ResourceRow user) {
+    try {
+      String id = Edit.text(ScimJson.parse(user.getJson()), "externalId");
+      return id.isEmpty() ? user.getLastExternalId() : id;
+    } catch (ScimException e) {
+      throw new IllegalStateException("a stored user is not JSON", e);
+    }
   }
 
   /** {@code user} is null for a group. */
@@ -103,13 +105,14 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
   private Plan plan(Request request, @Nullable ResourceRow old, ResourceRow.Builder next)
       throws ScimException {
     ObjectNode stored = ScimJson.parse(next.getJson());
-    String earlierId = Edit.text(stored, "externalId");
+    String earlierId = lastExternalId(next.build());
     boolean wasNamed = kind == Kind.USER && !Edit.displayName(stored).isEmpty();
     ObjectNode body = ScimJson.parse(request.text());
     Edit edit =
         request.method().equals("PATCH")
             ? Edit.patched(kind, stored, body)
             : Edit.whole(kind, body);
+    next.setLastExternalId(kind == Kind.USER && edit.externalId().isEmpty() ? earlierId : "");
     var draft =
         new Provisioning.Draft(
             old,
@@ -127,7 +130,6 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
     return new Provisioning.User(
         name.isEmpty() && !wasNamed ? null : name,
         issuer == null || id.isEmpty() || id.equals(earlierId) ? null : Links.identity(issuer, id),
-        stored(earlierId),
         edit.active());
   }
 
@@ -145,12 +147,12 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
                         made ->
                             made.isEmpty()
                                 ? completedFuture(made)
-                                : putMembers(draft.next().getId(), added, members)
+                                : putMembers(made.get().row(), added, members)
                                     .thenApply(_ -> made)));
   }
 
   private CompletableFuture<Void> putMembers(
-      String group, Map<String, String> added, MemberChanges members) {
+      ResourceRow group, Map<String, String> added, MemberChanges members) {
     return members.replaces
         ? reads.groups().replace(group, added)
         : reads.groups().change(group, added, members.removed);

@@ -55,7 +55,8 @@ public final class ScimApi {
       Function<Request, ResourceReads> reads =
           request -> {
             DomainAccess access = domain.forCaller(request::requireAwaited);
-            var provisioning = new Provisioning(access, naming);
+            var provisioning =
+                new Provisioning(access, naming, user -> ResourceWrites.identity(issuer, user));
             return new ResourceReads(kind, provisioning, new Groups(access), worker, base);
           };
       Function<Request, ResourceWrites> writes =

@@ -253,6 +253,88 @@ class ScimTest {
   }
 
   @Test
+  void aLeaverWhomTheDirectoryCannotReachIsTheOperatorsToEnable() throws Exception {
+    String user = "Users/" + provision(campus, "rehired");
+    campus.domain.admin().disable("rehired");
+    scim("DELETE " + user, "").ok();
+    assertThatThrownBy(() -> campus.domain.admin().enable("rehired"))
+        .hasMessageContaining("deactivated");
+
+    link("rehired", null);
+    campus.domain.admin().enable("rehired");
+
+    assertThat(account("rehired").disabled()).isFalse();
+  }
+
+  @Test
+  void aLinkThatWasOffAtTheDeactivationCannotBePutBack() throws Exception {
+    String user = provisionAndMoveTo("ida");
+    link("ida", null);
+    setActive(user, false);
+
+    assertThatThrownBy(() -> link("ida", "ida2")).hasMessageContaining("deactivated");
+    setActive(user, true);
+    link("ida", "ida2");
+    campus.signOn("ida2", "").ok();
+  }
+
+  @Test
+  void aLeaversLinkTakesTheDeactivationToASuspendedAccount() throws Exception {
+    var _ = Program.signUp(campus.domain, "jo");
+    campus.domain.admin().disable("jo");
+    String user = "Users/" + provision(campus, "jo2");
+    setActive(user, false);
+    link("jo2", null);
+    link("jo", "jo2");
+
+    assertThatThrownBy(() -> campus.domain.admin().enable("jo"))
+        .hasMessageContaining("deactivated");
+    setActive(user, true);
+    campus.signOn("jo2", "").ok();
+  }
+
+  @Test
+  void aUserIsAsActiveAsTheAccountThatTheirLinkHasMovedTo() throws Exception {
+    String user = provisionAndMoveTo("kit");
+    campus.domain.admin().disable("kit2");
+
+    Answer read = scim("GET " + user, "").ok();
+
+    assertThat(read.at("/active")).isEqualTo("true");
+    assertThat(scim("PUT " + user, read.text()).ok().at("/active")).isEqualTo("true");
+    campus.signOn("kit2", "").ok();
+  }
+
+  @Test
+  void aMovedLinkIsFollowedThoughTheExternalIdWasLeftOut() throws Exception {
+    String user = provisionAndMoveTo("lou");
+    scim("PUT " + user, "{'userName':'lou2@a.test'}").ok();
+
+    setActive(user, false);
+    assertThat(campus.signOn("lou2", "").status()).isEqualTo(403);
+
+    scim("PUT " + user, "{'userName':'lou2@a.test','externalId':'lou2','active':true}").ok();
+    campus.signOn("lou2", "").ok();
+  }
+
+  @Test
+  void onlyTheDirectorysOwnSubjectsCannotMoveBetweenItsUsers() throws Exception {
+    var _ = provisionAndMoveTo("mo");
+    for (String name : List.of("ned", "noa")) {
+      scim("POST Users", "{'userName':'" + name + "'}").ok();
+    }
+    link("ned", "noa");
+    link("noa", "ned");
+
+    var corrected = List.of(new Admin.Link("ned", "ned"), new Admin.Link("noa", "noa"));
+    campus.domain.admin().link(corrected, false);
+
+    assertThat(account("ned").subject()).isEqualTo("ned");
+    link("mo", null);
+    assertThatThrownBy(() -> link("ned", "mo2")).hasMessageContaining("two users");
+  }
+
+  @Test
   void theProviderNamesWhomTheDirectoryDoesNot() throws Exception {
     String user = "Users/" + provision(campus, "nora");
     for (String name : List.of("Nora Ito", "Nora Roy")) {
@@ -428,6 +510,15 @@ class ScimTest {
 
   private static void link(String name, @Nullable String subject) throws IOException {
     campus.domain.admin().link(List.of(new Admin.Link(name, subject)), false);
+  }
+
+  /** The user's subject and first account are that name with a 2. Returns their path. */
+  private static String provisionAndMoveTo(String name) throws Exception {
+    var _ = Program.signUp(campus.domain, name);
+    String user = "Users/" + provision(campus, name + 2);
+    link(name + 2, null);
+    link(name, name + 2);
+    return user;
   }
 
   /** Their subject is their name. */
