@@ -54,6 +54,25 @@ class FileLimitsTest {
   }
 
   @Test
+  void aSplitNeitherMultipliesAQuotaNorCountsAFileTwice() {
+    var _ = pad.share(ALICE, noise(600_000));
+    SimulatedDomain domain = federation.domain("a.test");
+    var _ = domain.call(root -> root.operator().halve(0));
+    federation.runFor(ofSeconds(10));
+    var _ = federation.user(BOB).create("other", ">", List.of(ALICE));
+    federation.runFor(ofSeconds(10));
+    Sharing other = new Sharing(federation, "b.test/other");
+
+    var _ = other.share(ALICE, noise(600_001));
+    var _ = pad.share(ALICE, noise(600_002));
+
+    for (Sharing each : List.of(pad, other)) {
+      assertThatThrownBy(() -> each.share(ALICE, noise(600_003)))
+          .hasMessageContaining("quota of 2 MiB");
+    }
+  }
+
+  @Test
   void aSuccessorWhoseFilesPassTheQuotaIsRefusedAndLeavesNothing() {
     var _ = pad.share(ALICE, noise(600_000));
     var _ = pad.share(ALICE, noise(600_001));

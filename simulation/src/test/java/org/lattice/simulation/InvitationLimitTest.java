@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.account.TokenLimits;
@@ -94,6 +95,19 @@ class InvitationLimitTest extends CallStory {
     }
 
     assertThat(answer(invite(MOST_FOR_ONE * nodes.size()))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "U15: the count is only in memory", withExceptions = AssertionError.class)
+  void aPowerCutForgetsNothing() {
+    for (int n = 0; n < MOST_FOR_ONE; n++) {
+      var _ = await(invite(n));
+    }
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(10));
+
+    assertThat(answer(invite(MOST_FOR_ONE))).isNotEqualTo("ok");
   }
 
   private CompletableFuture<String> makeToken(@Nullable String secret) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ final class FileStore implements Leadership.Listener {
   private final StoreFiles disk;
   private final Worker aside;
   private final FileQuotas quotas;
+  private final UseElsewhere elsewhere;
   private final Leadership leadership;
   private final PendingCalls calls;
   private final Queue<Write> writes = new ArrayDeque<>();
@@ -63,8 +65,13 @@ final class FileStore implements Leadership.Listener {
     this.disk = environment.store().files();
     this.aside = parts.loop().guard(environment.aside());
     this.quotas = quotas;
+    this.elsewhere = new UseElsewhere(parts);
     this.leadership = parts.leadership();
     this.calls = parts.calls();
+  }
+
+  void serve(BooleanSupplier serving) {
+    elsewhere.serve(serving);
   }
 
   @Nullable FileRow find(FileId id) {
@@ -83,7 +90,9 @@ final class FileStore implements Leadership.Listener {
 
   /** Fails with {@link NoRoomException} unless an account or a peer may add such files. */
   CompletableFuture<Void> checkRoom(String payer, long... sizes) {
-    return aside(() -> disk.room().spareBytes())
+    return elsewhere
+        .ask(payer)
+        .thenCompose(_ -> aside(() -> disk.room().spareBytes()))
         .thenAccept(
             spareBytes -> {
               var _ = charge(payer, sizes);
@@ -107,21 +116,22 @@ final class FileStore implements Leadership.Listener {
     }
   }
 
-  /** What the payer's row becomes with these files too. */
-  Row charge(String payer, long... sizes) {
+  /** What the payer's rows become with these files too. */
+  List<Row> charge(String payer, long... sizes) {
     Row before = asStored(Keys.FILE_USE.of(payer));
     if (payer.equals(PAID) || sizes.length == 0) {
-      return before;
+      return List.of(before);
     }
     long used = before.hasValue() ? Longs.fromByteArray(before.getValue().toByteArray()) : 0;
     long after = used + LongStream.of(sizes).map(size -> Math.max(size, LEAST_COUNTED_BYTES)).sum();
     long quota = Names.isAddress(payer) ? quotas.accountBytes() : quotas.peerBytes();
-    if (after > quota) {
+    if (after + elsewhere.of(payer) > quota) {
       throw new NoRoomException(
           "This server has a quota of %d MiB for files from %s, and %d MiB are used."
-              .formatted(quota >> 20, payer, used >> 20));
+              .formatted(quota >> 20, payer, (used + elsewhere.of(payer)) >> 20));
     }
-    return before.toBuilder().setValue(Stored.wrap(Longs.toByteArray(after))).build();
+    Row count = before.toBuilder().setValue(Stored.wrap(Longs.toByteArray(after))).build();
+    return Stream.concat(Stream.of(count), elsewhere.adding(payer, after - used)).toList();
   }
 
   Row asStored(byte[] key) {

@@ -73,6 +73,7 @@ public final class ShardFiles {
     leadership.listen(files);
     leadership.calls().serve(WANTED, this::wanted);
     heirlooms.serve(() -> serving);
+    files.serve(() -> serving);
   }
 
   /** The leader may have changed. */
@@ -187,7 +188,7 @@ public final class ShardFiles {
     String successor = bequest.successor();
     List<Row> rows = new ArrayList<>();
     List<Row> expected = new ArrayList<>();
-    rows.add(files.charge(bequest.author(), sizes(bequest, names.keySet().stream())));
+    rows.addAll(files.charge(bequest.author(), sizes(bequest, names.keySet().stream())));
     expected.add(files.asStored(Keys.FILE_USE.of(bequest.author())));
     names.forEach(
         (digest, name) -> {

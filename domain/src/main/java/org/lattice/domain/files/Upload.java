@@ -151,7 +151,7 @@ public final class Upload {
     rows.add(Stored.put(endedKey(), ByteString.EMPTY));
     rows.add(Stored.delete(Keys.FILE_DUE.of(terms.conversation(), digest)));
     rows.add(progress(0));
-    rows.add(files.charge(terms.payer(), kept.size()));
+    rows.addAll(files.charge(terms.payer(), kept.size()));
     List<Row> expected =
         List.of(
             progress(written), Stored.delete(key), files.asStored(Keys.FILE_USE.of(terms.payer())));

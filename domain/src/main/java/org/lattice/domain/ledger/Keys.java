@@ -108,7 +108,10 @@ public enum Keys {
   FILE_ENDED(']', Owner.CONVERSATION),
   /** Conversation, upload, place: 64 KiB of a file, or its rest. */
   FILE_CHUNK('|', Owner.CONVERSATION),
-  /** Address or other domain: the bytes of the files that it has made this shard store. */
+  /**
+   * Address or other domain: the bytes of the files that it has made this shard store. With a
+   * shard: the part that that one added.
+   */
   FILE_USE('_', Owner.EACH),
   /** No parts: the last conversation whose history was read for files, or nothing once all were. */
   FILE_STOCKTAKING(';', Owner.EACH),
