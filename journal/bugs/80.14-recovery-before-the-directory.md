@@ -12,4 +12,4 @@ A node or relay with no `learned.pem` also fetches before it opens its keys, and
 **Test.** `RestoredHostTest.editsWaitUntilTheDirectoryHasSaidWhoMayHoldTheTail`, `RestoredFollowerTest.alsoIfTheDirectoryIsReadLongAfterTheStart` and `DirectoryRulesTest.aNewMachineFetchesBeforeItOpensItsKeys`. In a quarter of the simulation's seeds, a restored domain now learns late whom it trusts.
 Seed 16 then found a relative: a host that was not known yet counted as one that will never answer, so a reader was told that his conversation was lost. Such denials now wait for the directory too, and so does calling a participant undelivered.
 
-**Cost.** While the directory is down or expired, a recovery waits for it or for `end-recovery`. A first start can wait 45 s for a directory that hangs. That node then goes by its exported files, as before, so it lacks later revocations until a fetch succeeds.
+**Cost.** While the directory is down or expired, a recovery waits for it or for `end-recovery`. A first start can wait 45 s for a directory that hangs. That node then goes by its exported files, as before, until [a sibling answers](80.14-old-export-and-no-directory.md).

@@ -17,6 +17,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -276,6 +278,55 @@ class DirectoryRulesTest {
     DirectoryFollower.mend(own);
 
     assertThat(List.of(hears("b"), hears("c"))).containsExactly(false, true);
+  }
+
+  @Test
+  void aNewMachineTakesARestartedSiblingsFileWhileTheDirectoryIsDown() throws IOException {
+    at("a", "keys", "issue", "node0").succeeds();
+    at("a", "keys", "export", "node0", dir.resolve("sibling")).succeeds();
+    var siblings = new KeysFolder(dir.resolve("sibling"));
+    keeper.drop("members/b.test.pem");
+    keeper.build();
+    try (var sibling = new DirectoryFollower(siblings, InstantSource.system())) {
+      sibling.start();
+      await().atMost(User.PATIENCE).until(() -> sibling.fileAfter(0).isPresent());
+    }
+    Files.writeString(keeper.served(), "Down for maintenance");
+
+    try (var sibling = new DirectoryFollower(siblings, InstantSource.system());
+        var newcomer = new DirectoryFollower(own, InstantSource.system())) {
+      sibling.start();
+      newcomer.start();
+      long after =
+          await()
+              .atMost(User.PATIENCE)
+              .until(newcomer::wanted, OptionalLong::isPresent)
+              .orElseThrow();
+      assertThat(hears("b")).isTrue();
+      await()
+          .atMost(User.PATIENCE)
+          .until(() -> sibling.fileAfter(after), Optional::isPresent)
+          .ifPresent(file -> newcomer.offer(file, () -> {}));
+      await().atMost(User.PATIENCE).until(() -> !hears("b"));
+    }
+  }
+
+  @Test
+  void aRevocationThatWentToTheKeeperButNotToTheNodeIsAProblem() throws IOException {
+    String before = Files.readString(own.revokedFile());
+    at("a", "keys", "rotate", "--in-minutes", 0).succeeds();
+    at("a", "keys", "revoke", "--unused").succeeds();
+    String after = Files.readString(own.revokedFile());
+    keeper.file(own.revokedFile(), "members/a.test-revoked.pem");
+    keeper.build();
+    Files.writeString(own.revokedFile(), before);
+
+    try (var follower = new DirectoryFollower(own, InstantSource.system())) {
+      follower.start();
+      await().atMost(User.PATIENCE).until(() -> problems(follower).contains("revoked.pem lacks"));
+      Files.writeString(own.revokedFile(), after);
+      await().atMost(User.PATIENCE).until(() -> problems(follower).isEmpty());
+    }
   }
 
   @Test

@@ -151,6 +151,13 @@ public final class Node {
             domain.settings().budget(),
             new ShardPlaces(shards))
         .start();
+    new DirectorySharing(
+            loop,
+            config.index(),
+            siblings.part(DirectorySharing.PART, loop).channel(0),
+            keys,
+            shards::map)
+        .start();
     PasswordHasher passwords = new PasswordHasher(loop);
     Router.Handler health =
         _ -> status().thenApply(status -> Response.json(new Health(status.state())));

@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Security;
@@ -54,11 +56,15 @@ public final class NodeKeys {
 
   private final @Nullable Watched<Shown> forUsers;
   private final @Nullable Supplier<SslContext> forClients;
-  private volatile @Nullable String problem;
+  private volatile List<String> unusable = List.of();
   private volatile boolean fetched;
 
   /** Clients refuse a chain once any of its certificates has expired. */
   private record Shown(SslContext context, Instant expiry) {}
+
+  private interface Reload {
+    boolean reload() throws IOException;
+  }
 
   NodeKeys(NodeConfig config) throws IOException {
     this.config = config;
@@ -87,6 +93,10 @@ public final class NodeKeys {
               ? null
               : Suppliers.ofInstance(build(SslContextBuilder.forServer(tls.keyManager())));
     }
+  }
+
+  DirectoryFollower directory() {
+    return directory;
   }
 
   Keyring keyring() {
@@ -125,10 +135,7 @@ public final class NodeKeys {
   /** Files that cannot be used, and whatever is about to expire. */
   public List<Problem> problems(Instant now) {
     List<Problem> problems = new ArrayList<>(directory.problems());
-    String unusable = problem;
-    if (unusable != null) {
-      problems.add(new Problem(unusable, ""));
-    }
+    unusable.forEach(cause -> problems.add(new Problem(cause, "")));
     expiries()
         .forEach(
             (kind, expiry) ->
@@ -174,24 +181,33 @@ public final class NodeKeys {
   }
 
   synchronized void reload() {
+    List<String> causes =
+        Stream.<Reload>of(this::reloadKeys, () -> forUsers != null && forUsers.reload())
+            .flatMap(files -> failureOf(files).stream())
+            .toList();
+    causes.stream()
+        .filter(cause -> !unusable.contains(cause))
+        .forEach(cause -> LOG.warn("Keeping the keys that were loaded before: {}", cause));
+    unusable = causes;
+  }
+
+  private boolean reloadKeys() throws IOException {
+    boolean hasDirectory = fetched;
+    boolean changed = keyring.reload();
+    if (hasDirectory) {
+      keyring.directoryLoaded();
+    }
+    return (tls != null && tls.reload()) || changed;
+  }
+
+  private static Optional<String> failureOf(Reload files) {
     try {
-      boolean hasDirectory = fetched;
-      boolean changed = keyring.reload();
-      if (hasDirectory) {
-        keyring.directoryLoaded();
-      }
-      changed |= tls != null && tls.reload();
-      changed |= forUsers != null && forUsers.reload();
-      if (changed) {
+      if (files.reload()) {
         LOG.info("Loaded changed keys or certificates");
       }
-      problem = null;
+      return Optional.empty();
     } catch (IOException | RuntimeException e) {
-      String cause = String.valueOf(e.getMessage());
-      if (!cause.equals(problem)) {
-        LOG.warn("Keeping the keys that were loaded before: {}", cause);
-      }
-      problem = cause;
+      return Optional.of(String.valueOf(e.getMessage()));
     }
   }
 

@@ -10,9 +10,12 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
+import org.lattice.network.directory.DirectorySource.Signed;
 import org.lattice.network.monitor.Problem;
 import org.lattice.trust.folder.DirectoryTrust;
 import org.lattice.trust.folder.JoinedDirectory;
@@ -43,11 +46,21 @@ public final class DirectoryFollower implements AutoCloseable {
   private @Nullable Watched<State> state;
   private @Nullable DirectorySource source;
   private @Nullable Turn lastTurn;
-  private long number;
+  private volatile @Nullable Signed last;
+  private volatile long offeredNumber;
+  private volatile boolean unreached;
   private volatile List<Problem> doubts = List.of();
   private volatile @Nullable String failure;
 
-  private record State(String name, Joined joined, DirectoryTrust trust) {}
+  private record State(
+      String name, Joined joined, DirectoryTrust trust, boolean lacksOwnRevocations) {
+    static State of(KeysFolder folder) throws KeysException {
+      var files = new JoinedDirectory(folder);
+      Joined joined = files.joined().orElse(Joined.getDefaultInstance());
+      return new State(
+          folder.domain(), joined, DirectoryTrust.of(folder), files.hasMoreOwnRevocations(joined));
+    }
+  }
 
   /** There is one fetch for each. */
   private record Turn(Joined joined, long period) {}
@@ -81,7 +94,38 @@ public final class DirectoryFollower implements AutoCloseable {
 
   /** {@code fetched} runs after each good fetch, once the folder has what that taught. */
   public void start(Runnable fetched) {
+    thread.execute(this::recall);
     var _ = thread.scheduleWithFixedDelay(() -> look(fetched), 0, 1, SECONDS);
+  }
+
+  /** While the directory cannot be fetched, the number after which a file is wanted. Any thread. */
+  public OptionalLong wanted() {
+    Signed own = last;
+    return unreached
+        ? OptionalLong.of(Math.max(offeredNumber, own == null ? 0 : own.directory().getNumber()))
+        : OptionalLong.empty();
+  }
+
+  /** The keeper's signed file, if the one here is after that number. Any thread. */
+  public Optional<String> fileAfter(long number) {
+    return Optional.ofNullable(last)
+        .filter(file -> file.directory().getNumber() > number)
+        .map(Signed::text);
+  }
+
+  /** Checks and takes a sibling's file, as if it had been fetched. Any thread. */
+  public void offer(String text, Runnable taken) {
+    thread.execute(
+        () -> {
+          try {
+            Signed file = Signed.open("a sibling's file", text);
+            offeredNumber = Math.max(offeredNumber, file.directory().getNumber());
+            take(file);
+            taken.run();
+          } catch (IOException e) {
+            LOG.info("A sibling's directory was not taken: {}", e.getMessage());
+          }
+        });
   }
 
   @Override
@@ -107,6 +151,7 @@ public final class DirectoryFollower implements AutoCloseable {
     try {
       State now = read();
       if (now.joined().getUrl().isEmpty()) {
+        unreached = false;
         failure = null;
         return;
       }
@@ -117,7 +162,9 @@ public final class DirectoryFollower implements AutoCloseable {
               now.joined(), Math.floorDiv(seconds, Math.max(1, now.joined().getEverySeconds())));
       if (!turn.equals(lastTurn)) {
         lastTurn = turn;
+        unreached = true;
         fetch(URI.create(now.joined().getUrl()));
+        unreached = false;
         var _ = read();
         failure = null;
         fetched.run();
@@ -131,11 +178,23 @@ public final class DirectoryFollower implements AutoCloseable {
     if (source == null || !source.url().equals(url)) {
       source = new DirectorySource(url);
     }
-    var offered = source.fetch();
-    new JoinedDirectory(folder).learn(offered, clock.instant());
-    if (offered.getNumber() != number) {
-      number = offered.getNumber();
-      LOG.info("The federation's directory is at number {}", number);
+    take(source.fetchSigned());
+  }
+
+  private void take(Signed file) throws IOException {
+    new JoinedDirectory(folder).learn(file.directory(), clock.instant());
+    if (!file.equals(last)) {
+      new JoinedDirectory(folder).keepForSiblings(file.text());
+      last = file;
+      LOG.info("The federation's directory is at number {}", file.directory().getNumber());
+    }
+  }
+
+  private void recall() {
+    try {
+      last = Signed.open(folder.fetchedFile().toString(), Files.readString(folder.fetchedFile()));
+    } catch (IOException e) {
+      LOG.debug("No directory to pass on until the next fetch", e);
     }
   }
 
@@ -143,12 +202,12 @@ public final class DirectoryFollower implements AutoCloseable {
     if (state == null) {
       state =
           new Watched<>(
-              List.of(folder.trustedFile(), folder.directoryFile(), folder.learnedFile()),
-              _ ->
-                  new State(
-                      folder.domain(),
-                      new JoinedDirectory(folder).joined().orElse(Joined.getDefaultInstance()),
-                      DirectoryTrust.of(folder)));
+              List.of(
+                  folder.trustedFile(),
+                  folder.revokedFile(),
+                  folder.directoryFile(),
+                  folder.learnedFile()),
+              _ -> State.of(folder));
     } else if (!hasChanged(state)) {
       return state.get();
     }
@@ -170,6 +229,12 @@ public final class DirectoryFollower implements AutoCloseable {
       doubts.add(
           new Problem(
               "the federation's directory has retired us, or lists another root for us", ""));
+    }
+    if (state.lacksOwnRevocations()) {
+      doubts.add(
+          new Problem(
+              "the federation's directory has revocations of ours that this machine's revoked.pem lacks",
+              ""));
     }
     for (TrustedRoot root : state.trust().waiting()) {
       doubts.add(

@@ -26,7 +26,14 @@ public final class DirectorySource {
   private final URI url;
   private @Nullable Tagged last;
 
-  private record Tagged(String etag, Directory directory) {}
+  private record Tagged(String etag, Signed file) {}
+
+  /** A file, and what it says. */
+  record Signed(String text, Directory directory) {
+    static Signed open(String source, String text) throws IOException {
+      return new Signed(text, Directories.open(source, text));
+    }
+  }
 
   public DirectorySource(URI url) {
     this.url = url;
@@ -38,6 +45,10 @@ public final class DirectorySource {
 
   /** As {@link Directories#open}. A file that has not changed is not sent again. */
   public Directory fetch() throws IOException {
+    return fetchSigned().directory();
+  }
+
+  Signed fetchSigned() throws IOException {
     if (url.getHost() == null
         || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
       throw new IOException(url + " is not an http or https address");
@@ -48,7 +59,7 @@ public final class DirectorySource {
     }
     HttpResponse<String> response = send(request.build());
     if (last != null && response.statusCode() == 304) {
-      return last.directory();
+      return last.file();
     }
     if (response.statusCode() != 200) {
       // A redirect would let the server aim every node at that node's own network.
@@ -56,10 +67,9 @@ public final class DirectorySource {
           response.headers().firstValue("Location").map(to -> ", and points to " + to).orElse("");
       throw new IOException(url + " answered " + response.statusCode() + moved);
     }
-    Directory directory = Directories.open(url.toString(), response.body());
-    last =
-        response.headers().firstValue("ETag").map(tag -> new Tagged(tag, directory)).orElse(null);
-    return directory;
+    Signed file = Signed.open(url.toString(), response.body());
+    last = response.headers().firstValue("ETag").map(tag -> new Tagged(tag, file)).orElse(null);
+    return file;
   }
 
   private HttpResponse<String> send(HttpRequest request) throws IOException {

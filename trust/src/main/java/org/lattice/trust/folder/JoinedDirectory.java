@@ -1,14 +1,18 @@
 package org.lattice.trust.folder;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Files;
+import java.security.cert.X509CRL;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
 import org.lattice.trust.proto.DirectoryProto.Directory;
 import org.lattice.trust.proto.DirectoryProto.Joined;
 import org.lattice.trust.proto.DirectoryProto.MemberRoot;
@@ -103,6 +107,26 @@ public record JoinedDirectory(KeysFolder folder) {
         TextFiles.write(folder.learnedFile(), text, TextFiles.Access.EVERYONE);
       }
     }
+  }
+
+  public void keepForSiblings(String signed) throws KeysException {
+    TextFiles.write(folder.fetchedFile(), signed, TextFiles.Access.EVERYONE);
+  }
+
+  /** Whether the directory has revocations by this folder's root that its own file lacks. */
+  public boolean hasMoreOwnRevocations(Joined joined) throws KeysException {
+    Set<BigInteger> revoked = Inventory.revoked(folder).keySet();
+    X500Principal root = folder.root().getSubjectX500Principal();
+    for (ByteString encoded : known(joined).getRevocationListsList()) {
+      X509CRL list = Directories.revocationList(encoded);
+      if (list.getIssuerX500Principal().equals(root)
+          && Stream.ofNullable(list.getRevokedCertificates())
+              .flatMap(Set::stream)
+              .anyMatch(entry -> !revoked.contains(entry.getSerialNumber()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Stops fetching, and retires every member. */

@@ -81,6 +81,11 @@ public record KeysFolder(Path path) {
     return path.resolve("learned.pem");
   }
 
+  /** The directory's signed file, as a node last took it. It is kept for the node's siblings. */
+  public Path fetchedFile() {
+    return path.resolve("fetched.pem");
+  }
+
   /** The private key and certificate of one node or relay shard. */
   public Path tlsFile(String name) throws KeysException {
     if (!TLS_NAME.matcher(name).matches()) {
