@@ -44,7 +44,7 @@ groups:
         expr: max by (job, shard) (changes(lattice_shard_moved_ratio[5m]) and lattice_shard_moved_ratio) == 0
         for: 10m
       - alert: LatticeDrainStalled
-        expr: lattice_draining == 1 and lattice_moves == 0
+        expr: max by (job) (lattice_draining_nodes > 0 and lattice_moves == 0)
         for: 10m
       # Time enough to try a release, and go back.
       - alert: LatticeUpgradeUnfinished

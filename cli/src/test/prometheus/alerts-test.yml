@@ -18,7 +18,7 @@ tests:
       - { series: 'lattice_shard_serving_copies{instance="a", shard="1"}', values: 2x12 3x7 }
       - { series: 'lattice_shard_splitting{instance="a", shard="1"}', values: 0 1 0x18 }
       - { series: 'lattice_shard_moved_ratio{instance="a", shard="1"}', values: 0+0.04x20 }
-      - { series: 'lattice_draining{instance="a"}', values: 1x20 }
+      - { series: 'lattice_draining_nodes{instance="a"}', values: 1x20 }
       - { series: 'lattice_moves{instance="a"}', values: 1x20 }
       - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="a"}', values: 2e6x20 }
       - { series: 'lattice_disk_free_bytes{instance="a"}', values: 5e9x20 }
@@ -47,7 +47,7 @@ tests:
       - { series: 'lattice_shard_serving_copies{instance="a", shard="1"}', values: 2x20 }
       - { series: 'lattice_shard_splitting{instance="a", shard="1"}', values: 1x20 }
       - { series: 'lattice_shard_moved_ratio{instance="a", shard="1"}', values: 0.1 0.4x19 }
-      - { series: 'lattice_draining{instance="a"}', values: 1x20 }
+      - { series: 'lattice_draining_nodes{instance="a"}', values: 1x20 }
       - { series: 'lattice_moves{instance="a"}', values: 0x20 }
       - { series: 'lattice_certificate_expiry_timestamp_seconds{instance="r"}', values: 1e6x20 }
       - { series: 'lattice_disk_free_bytes{instance="a"}', values: 3e9x20 }

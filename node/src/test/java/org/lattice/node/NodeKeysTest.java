@@ -40,6 +40,7 @@ import org.lattice.node.launch.Layout;
 import org.lattice.trust.folder.Inventory;
 import org.lattice.trust.folder.Issuer;
 import org.lattice.trust.folder.KeysFolder;
+import org.lattice.trust.pki.Subject;
 
 class NodeKeysTest {
   @TempDir Path dir;
@@ -184,6 +185,34 @@ class NodeKeysTest {
     make("openssl genrsa >key; certify; (" + script + ") >other");
     assertThatThrownBy(() -> showing("certificate = '../crt'\nkey = '../other'"))
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aBadTrustFileDoesNotHoldBackTheCertificateForUsers() throws Exception {
+    String renewal = "openssl genrsa >key; certify; cat crt key >all";
+    make(renewal);
+    NodeKeys keys = showing("certificate = '../all'");
+    Supplier<SslContext> shown = requireNonNull(keys.clients());
+    SslContext before = shown.get();
+
+    Files.writeString(
+        new KeysFolder(NodeConfig.read(file).paths().keys()).blockedFile(), "Not a domain\n");
+    make(renewal);
+    keys.reload();
+
+    assertThat(shown.get()).isNotSameAs(before);
+  }
+
+  @Test
+  void aReplacedCertificateKeepsItsNodesName() throws Exception {
+    var folder = new KeysFolder(NodeConfig.read(file).paths().keys());
+    Issuer.open(folder, folder.rootKeyFile(), InstantSource.system())
+        .issueTls(Subject.Role.NODE, "node0", List.of(), Issuer.DEFAULT_LIFETIME);
+
+    assertThat(Inventory.of(folder, Instant.now()))
+        .filteredOn(item -> item.name().equals("node0"))
+        .extracting(Inventory.Item::state)
+        .containsExactly(Inventory.State.REPLACED, Inventory.State.IN_USE);
   }
 
   @Test

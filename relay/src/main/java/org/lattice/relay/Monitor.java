@@ -69,6 +69,10 @@ final class Monitor {
       working &= expiry.isAfter(now);
       Problem.ofExpiry("the relay's certificate (lattice keys issue)", expiry, now)
           .ifPresent(problems::add);
+      if (keys.isRevoked()) {
+        working = false;
+        problems.add(new Problem("the relay's certificate is revoked (lattice keys issue)", ""));
+      }
     }
     String fault = keysFault;
     if (fault != null) {

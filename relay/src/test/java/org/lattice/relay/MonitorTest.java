@@ -11,6 +11,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -97,6 +98,19 @@ class MonitorTest {
 
       Files.writeString(folder.blockedFile(), "");
       until(() -> get("/health").body().contains("blocked.txt is empty"));
+    }
+  }
+
+  @Test
+  void aRelayWhoseCertificateIsRevokedIsFailing() throws Exception {
+    KeysFolder folder = new KeysFolder(dir.resolve("keys"));
+    Issuer issuer = Issuer.createRoot(folder, "relay.test", InstantSource.system());
+    var own = issuer.issueTls(Subject.Role.RELAY, "relay", List.of(), Issuer.DEFAULT_LIFETIME);
+
+    try (var _ = new TestRelay(dir, "keys = 'keys'\nmonitor = '" + address + "'")) {
+      issuer.revoke(List.of(own), Instant.now());
+      until(() -> get("/health").statusCode() == 503);
+      assertThat(get("/health").body()).contains("is revoked");
     }
   }
 }

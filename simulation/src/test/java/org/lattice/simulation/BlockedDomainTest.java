@@ -38,5 +38,8 @@ class BlockedDomainTest extends Story {
 
     federation.trust().unblock(A, B);
     awaitText(bob, ">hi");
+    assertThat(federation.domain(A).leader().domain().inspector().status().peers())
+        .singleElement()
+        .satisfies(peer -> assertThat(peer.lastError()).isEmpty());
   }
 }

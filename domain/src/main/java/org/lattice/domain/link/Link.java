@@ -69,6 +69,9 @@ public final class Link implements PeerChannel {
   private int protocol = Protocols.FEDERATION;
   private String lastError = "";
 
+  /** Why a frame was last turned away unread. A new connection shows that to be over. */
+  private String rejection = "";
+
   Link(String peer, Links links, Loop loop) {
     this.peer = peer;
     this.links = links;
@@ -181,6 +184,11 @@ public final class Link implements PeerChannel {
 
   public String lastError() {
     return lastError;
+  }
+
+  void reject(String reason) {
+    rejection = reason;
+    blame(reason);
   }
 
   @Override
@@ -421,7 +429,7 @@ public final class Link implements PeerChannel {
             loop, delays, patience, routes, links.windows(), links.meters().resent(), new Wire());
     connectedNanos = loop.nanos();
     links.meters().connections().add(1);
-    if (lastError.startsWith("speaks federation protocol")) {
+    if (lastError.equals(rejection) || lastError.startsWith("speaks federation protocol")) {
       lastError = "";
     }
     links.handler().connected(this);

@@ -346,7 +346,7 @@ public final class Links implements PeerChannels {
   private void reject(String from, String reason) {
     Link known = links.get(from);
     if (known != null) {
-      known.blame(reason);
+      known.reject(reason);
       return;
     }
     Rejection last = rejected.put(from, new Rejection(reason, loop.nanos()));

@@ -111,6 +111,10 @@ public record Placement(long version, boolean settled, List<Node> nodes, List<Sh
         "lattice_draining",
         "1 while the node is being drained.",
         nodes.stream().anyMatch(one -> one.node() == node && one.draining()));
+    page.add(
+        "lattice_draining_nodes",
+        "That are being drained, also if they are down.",
+        nodes.stream().filter(Node::draining).count());
     for (Node own : nodes) {
       if (own.node() == node) {
         page.add("lattice_slow", "1 while the node leaves its work to quicker ones.", own.slow());

@@ -17,6 +17,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.OwnKey;
 import org.lattice.trust.RootTrust;
+import org.lattice.trust.pki.Authority;
 import org.lattice.trust.pki.Subject;
 
 /** The certificates that a folder holds or has issued, and the state of each. */
@@ -33,7 +34,8 @@ public final class Inventory {
   /**
    * One certificate.
    *
-   * @param name that of its TLS file; empty if it has none here
+   * @param name that of its TLS file, or else the one that it was issued under; empty for a signing
+   *     key
    */
   public record Item(
       Subject.Role role,
@@ -74,8 +76,11 @@ public final class Inventory {
         state =
             certificate.getNotBefore().toInstant().isAfter(now) ? State.WAITING : State.REPLACED;
       }
-      String name = inUse.getOrDefault(certificate, "");
-      items.add(new Item(role(folder, certificate), name, certificate, state, since));
+      Subject.Role role = role(folder, certificate);
+      String name =
+          inUse.getOrDefault(
+              certificate, role == Subject.Role.SIGNER ? "" : Authority.nameOf(certificate));
+      items.add(new Item(role, name, certificate, state, since));
     }
     items.sort(comparing(item -> item.certificate().getSerialNumber()));
     return items;

@@ -106,6 +106,19 @@ public final class TlsKeys {
     return state.get().credential().certificate().getNotAfter().toInstant().toEpochMilli();
   }
 
+  /** Whether this folder's own lists have ended the certificate before its time. */
+  public boolean isRevoked() {
+    State now = state.get();
+    try {
+      return now.rootsFor(now.subject())
+              .check(now.subject().domain(), now.credential().chain())
+              .revokedMillis()
+          <= clock.millis();
+    } catch (CertificateException _) {
+      return true;
+    }
+  }
+
   /** For every side of every connection, clients' included. */
   public X509ExtendedKeyManager keyManager() {
     return new CurrentKeyManager(() -> state.get().credential());

@@ -101,6 +101,14 @@ public record Authority(Credential root) {
     return owners.length == 1 && owners[0].getFirst().getValue().toString().equals(domain);
   }
 
+  /** The {@link Holder}'s name in a certificate that was issued here. */
+  public static String nameOf(X509Certificate certificate) {
+    RDN[] names =
+        X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded())
+            .getRDNs(BCStyle.CN);
+    return names.length == 0 ? "" : names[0].getFirst().getValue().toString();
+  }
+
   public Credential issue(Holder holder, KeyPair keys, Terms terms) {
     X500Name issuer =
         X500Name.getInstance(root.certificate().getSubjectX500Principal().getEncoded());
