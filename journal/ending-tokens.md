@@ -67,7 +67,7 @@ this only while listing what the leader's check leaves open.
   leader. So only such a call ever waits, and only just after a failover. It needs the nodes' monotonic clocks to run at about
   the same rate; it does not need them to agree.
 
-Cursors are not checked this way. A node that is behind passes them on until it catches up or stops serving.
+Cursors are not checked this way. Each batch of them waits until its node has caught up.
 Once it has applied the change, it closes the session and withdraws its cursor.
 
 ## Two changes at once

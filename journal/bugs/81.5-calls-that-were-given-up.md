@@ -15,7 +15,8 @@
 The stricter rule is for cut links, after which an old request and its close arrive together and look new. Hashing passwords does not age a request.
 A group's members and the lifting of a block now also depend on the rows that they read, so an entry that is held up on its way to the leader takes no effect.
 
-**What remains.** A proxy that holds a call back, and never passes on the close, defeats this. So does a pause between the check and the log, if the row has meanwhile changed and changed back, as a display name can. Only a condition from the caller would close those.
+**What remains.** A proxy that holds a call back, and never passes on the close, defeats this. So does a pause between the check and the log, if the row has meanwhile changed and changed back, as a display name can. Only a condition from the caller would close those: the held call has the same bytes as one that is meant now, and a directory sends no condition.
+`call_held_back_by_a_proxy_undoes_a_later_one.py` is expected to fail.
 
 **Tests.** `TokenApiTest.aNodeThatWakesGivesNoAccessBackForACallerWhoHasGone` and `HttpServerTest.aWriteThatLayUnreadForLongIsRefusedThoughItsConnectionIsOpen`. Both failed before.
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PagePolicyTest {
   @ParameterizedTest
@@ -19,5 +21,13 @@ class PagePolicyTest {
   })
   void aPageMayConnectToWhateverCouldBeASiblingOfItsNodes(URI node, String sources) {
     assertThat(PagePolicy.of(List.of(node, node))).endsWith("connect-src 'self' " + sources);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U19: a policy cannot name a range of addresses",
+      withExceptions = AssertionError.class)
+  void aPageOfNodesThatGoByAddressCannotConnectAnywhere() {
+    assertThat(PagePolicy.of(List.of(URI.create("https://127.0.0.2")))).doesNotContain("//*:*");
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
@@ -82,6 +83,22 @@ class StolenKeyRecoveryTest extends HostileStory {
     pause(30);
     host.call(domain -> domain.operator().overrideRecovery());
     assertThat(head(A, alice.id()).hash()).isEqualTo(saved);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U17: the host could have signed all that the thief did",
+      withExceptions = AssertionError.class)
+  void itAddsNothingToTheEnd() throws Refusal {
+    ByteString first = alice.hash();
+    ByteString backup = backUp();
+    shelveInvention(first);
+    alice.close();
+
+    host.restore(backup, 3);
+    pause(60);
+
+    assertThat(head(A, alice.id()).hash()).isEqualTo(first);
   }
 
   private ByteString typeOn() {
