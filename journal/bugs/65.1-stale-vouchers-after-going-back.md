@@ -15,6 +15,6 @@ The format is read when a voucher is first written, not when it is redeemed, bec
 
 **Cost.** Until `finish-upgrade`, a restart beside a dead node waits for it, as in 0.3.0, and each message of the log costs one read of the store. That was not timed.
 
-**What remains.** A process that cannot use `/dev/shm`, or runs as another user, also leaves an earlier voucher as it is. The same loss would need that on two nodes. It was not tried.
+**What remains.** A process that cannot use `/dev/shm`, or runs as another user, also leaves an earlier voucher as it is. That is [U2](U2-stale-vouchers-without-memory.md), since fixed.
 
 **Test.** `stale_vouchers_after_going_back.py`. `restart_beside_the_last_release.py` now expects the wait.

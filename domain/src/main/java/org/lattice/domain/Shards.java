@@ -349,11 +349,6 @@ public final class Shards {
     }
 
     @Override
-    public void setAside(int shard) {
-      machine.setAside(shard);
-    }
-
-    @Override
     public void foldersChanged() {
       followMap();
     }

@@ -145,18 +145,6 @@ final class ShardHardware implements Machine {
   }
 
   @Override
-  public void setAside(int shard) {
-    try {
-      LOG.warn(
-          "Shard {} was left here from another setup or restore. Its data is now in {}",
-          shard,
-          folders.setAside(shard));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Override
   public Pushes pushes() {
     return shared.pushes();
   }

@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
  *     be all zeros at any start
  * @param urgent for writes that a commit waits for
  * @param background for everything else
+ * @param setAside blocks. Moves the closed log and store to where an operator finds them, and
+ *     leaves both empty
  */
 public record Storage(
     Disk disk,
@@ -18,6 +20,7 @@ public record Storage(
     DurableStore store,
     ByteBuffer memory,
     Worker urgent,
-    Worker background) {
+    Worker background,
+    Runnable setAside) {
   public static final int MEMORY_BYTES = 18 << 10;
 }

@@ -13,6 +13,12 @@ public final class Erasure {
     Voucher.erase(storage.memory());
   }
 
+  /** Blocks. For a closed copy that may be the only one with some edits. */
+  public static void setAside(Storage storage) {
+    forgetVoucher(storage);
+    storage.setAside().run();
+  }
+
   /** Blocks. The log goes first, since a store without its log is only an old disk. */
   public static void erase(Storage storage) {
     forgetVoucher(storage);

@@ -378,12 +378,12 @@ public final class Replica implements ReplicatedLog {
 
   /** Its terms go too, since they may be above those of the history that counts. */
   private void beginEmpty() {
-    LOG.warn("Giving up this node's data, because the domain has gone on with another history");
+    LOG.warn("Setting this node's data aside, because the domain has gone on with another history");
     startOver()
         .afterWrites(
             () -> {
               opening.close();
-              Erasure.erase(world.storage());
+              Erasure.setAside(world.storage());
             },
             this::open);
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
 
 /** Restores and overrides, in orders that the guide does not intend. */
@@ -118,7 +119,7 @@ class OperatorSlipTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aFolderFromAnEarlierSetupTakesNoPart(boolean hasOrigin) {
+  void aFolderFromAnEarlierSetupTakesNoPartAndIsKept(boolean hasOrigin) {
     SimulatedDomain trial = new SimulatedDomain(2, 3);
     trial.commitEverywhere(100);
     SimulatedStorage folder = trial.disks.getFirst().copy(domain.scheduler);
@@ -128,11 +129,20 @@ class OperatorSlipTest {
     domain.kill(0);
     domain.taps.set(0, new Tap());
     domain.startStranger(0, folder, trial.history);
-    domain.runFor(10_000);
-    assertThat(domain.state(0)).contains("nodes [0] and [1, 2] hold different");
 
-    domain.restart(0, domain.emptyDisk());
+    awaitSetAside(0, trial.history);
+    domain.taps.get(0).loseTerm();
+    domain.restart(0);
     expectAllOf(25);
+  }
+
+  private void awaitSetAside(int node, History itsOwn) {
+    domain.await("it is set aside", () -> !domain.disks.get(node).leftBehind().isEmpty());
+    assertThat(domain.node(node).machine().isServing()).isFalse();
+    try (LogFiles kept = new LogFiles(domain.disks.get(node).leftBehind().getFirst().disk())) {
+      kept.scan();
+      assertThat(kept.newest().last()).isGreaterThanOrEqualTo(itsOwn.lastIndex());
+    }
   }
 
   @Test
@@ -188,9 +198,12 @@ class OperatorSlipTest {
     if (!keepsRunning) {
       domain.reboot(2);
     }
-    domain.runFor(10_000);
-    assertThat(domain.state(2))
-        .contains(edits > 0 ? "nodes [0, 1] and [2] hold different" : "only nodes [0, 1] were");
+    if (edits > 0) {
+      awaitSetAside(2, domain.history);
+    } else {
+      domain.runFor(10_000);
+      assertThat(domain.state(2)).contains("only nodes [0, 1] were");
+    }
     assertThat(domain.node(0).machine().isServing()).isTrue();
 
     domain.kill(2);

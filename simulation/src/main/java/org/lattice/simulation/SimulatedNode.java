@@ -305,11 +305,6 @@ public final class SimulatedNode {
       return disk.fork(parent, child, process, prepare);
     }
 
-    @Override
-    public void setAside(int shard) {
-      disk.setAside(shard);
-    }
-
     /** One node has two socket threads, as it were, and the others call their shards directly. */
     @Override
     public List<Loop> socketLoops() {

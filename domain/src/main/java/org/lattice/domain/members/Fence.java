@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Once a domain has grown, a node takes part in the other shards' logs only under a lease from
  * two of the root's seats. One that differs in its origin from two founders takes no part while
- * that lasts, and stops altogether once their root serves. It changes on the root's loop, and any
- * thread may look.
+ * that lasts, and stops altogether once their root serves, unless their map has it. It changes on
+ * the root's loop, and any thread may look.
  */
 public final class Fence {
   /** It runs from the asking, so an answer that has waited out a pause does not extend it. */
@@ -140,10 +140,11 @@ public final class Fence {
     }
   }
 
-  void heard(int node, NodeReport report) {
+  /** {@code listed} says that the other node's map has this one, whatever its origin. */
+  void heard(int node, NodeReport report, boolean listed) {
     long origin = report.getStamp().getOrigin();
     if (isFounder(node)) {
-      heardFounder(node, report);
+      heardFounder(node, report, listed);
     }
     long echo = report.getEchoNanos();
     if (origin != own.get().stamp().getOrigin()
@@ -161,11 +162,13 @@ public final class Fence {
     renew();
   }
 
-  private void heardFounder(int node, NodeReport report) {
+  private void heardFounder(int node, NodeReport report, boolean listed) {
     long origin = report.getStamp().getOrigin();
     foreign.compute(node, (_, _) -> own.isKin(report.getStamp()) ? null : origin);
     weighDispute();
     if (isOutvotedBy(origin)
+        && !listed
+        && foreign.containsKey(node)
         && report.getRooted()
         && report.getCopiesList().stream()
             .anyMatch(copy -> copy.getShard() == ShardMap.ROOT && copy.getReady())) {

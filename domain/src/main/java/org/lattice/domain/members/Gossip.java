@@ -80,7 +80,7 @@ public final class Gossip implements Siblings.Receiver {
       own.fromNode(new ShardMap(report.getMap()));
     }
     rivals.heard(node, report);
-    fence.heard(node, report);
+    fence.heard(node, report, rivals.listsThisNode(report));
     boolean kin = own.isKin(report.getStamp());
     // Nothing else is sent to a node that this one's map lacks, by a restore or an old disk.
     boolean behind =
@@ -88,7 +88,7 @@ public final class Gossip implements Siblings.Receiver {
     if (report.getAsks()
         || (behind && own.get().member(node) == null)
         || (!kin && self < ShardMap.SEATS && node >= ShardMap.SEATS)) {
-      tell(node, ownReport(), report, false);
+      tell(node, ownReport(), report, !kin && own.get().member(node) != null);
     }
     if (!kin) {
       roll.disconnected(node);

@@ -122,7 +122,7 @@ public final class OwnMap {
     }
   }
 
-  /** For a founder whose disk is from before a restore, or from before its first leader. */
+  /** For a node whose disk is from before a restore, or from before its first leader. */
   void overrule(ShardMap told) {
     Stamp own = latest.stamp();
     // The other founders may be about to get the restore that this one has.

@@ -81,9 +81,6 @@ public final class Posts {
     /** The root has no seat here, and its store has this map. */
     void foundIdleRoot(ShardMap stored);
 
-    /** Blocks. See {@link org.lattice.domain.setup.Machine#setAside}. */
-    void setAside(int shard);
-
     /** The answer of {@link #isSetAside} has changed. */
     void foldersChanged();
   }
@@ -272,8 +269,7 @@ public final class Posts {
       boolean foreign = isForeign(Epochs.setup(storage.store()), origin);
       if (foreign) {
         storage.store().close();
-        Erasure.forgetVoucher(storage);
-        owner.setAside(shard);
+        Erasure.setAside(storage);
       }
       return foreign;
     }

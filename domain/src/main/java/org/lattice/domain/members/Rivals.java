@@ -1,5 +1,7 @@
 package org.lattice.domain.members;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,8 @@ import org.lattice.platform.Loop;
  * the three founders, so their word does. Used on the root's loop.
  */
 final class Rivals {
+  private static final long ALONE_NANOS = 3 * SECOND;
+
   private final int self;
   private final OwnMap own;
   private final Roll kin;
@@ -35,22 +39,49 @@ final class Rivals {
   /** By an old disk's map, a founder may hear too few of the root's seats to be repaired. */
   void heard(int node, NodeReport report) {
     others.heard(node, report);
-    if (self < ShardMap.SEATS && report.hasMap() && !own.isKin(report.getStamp())) {
+    if (report.hasMap() && !own.isKin(report.getStamp())) {
       ShardMap told = new ShardMap(report.getMap());
-      if (!kin.hasServingRoot(own.get()) && prevails(told)) {
+      if (!kin.hasServingRoot(own.get())
+          && (self < ShardMap.SEATS
+              ? prevails(told)
+              : listsThisNode(report) && isAlone() && serves(told))) {
         own.overrule(told);
       }
     }
   }
 
-  /** Both other founders go by it. Or its root serves, and such founders as it has agree. */
+  /** Its number may be another machine's there. */
+  boolean listsThisNode(NodeReport report) {
+    NodeReport mine = kin.report(self);
+    return mine != null
+        && report.getMap().getMembersList().stream()
+            .anyMatch(
+                member ->
+                    member.getNode() == self && member.getUrl().equals(mine.getSelf().getUrl()));
+  }
+
+  /** Several added nodes that agree may be the ones with the right disks. */
+  private boolean isAlone() {
+    return own.get().members().stream()
+            .filter(member -> member.getNode() != self)
+            .mapToLong(member -> kin.silentNanos(member.getNode()))
+            .min()
+            .orElse(ALONE_NANOS)
+        >= ALONE_NANOS;
+  }
+
+  /** Both other founders go by it, or it {@link #serves}. */
   private boolean prevails(ShardMap told) {
     long origin = told.stamp().getOrigin();
+    return origins(own.get()).equals(List.of(origin, origin)) || serves(told);
+  }
+
+  /** Its root serves, and such founders as it has agree. */
+  private boolean serves(ShardMap told) {
     List<Long> heard = origins(told);
-    return origins(own.get()).equals(List.of(origin, origin))
-        || (others.hasServingRoot(told)
-            && heard.stream().allMatch(its -> its == origin)
-            && (!heard.isEmpty() || otherFounders(told).findAny().isEmpty()));
+    return others.hasServingRoot(told)
+        && heard.stream().allMatch(its -> its == told.stamp().getOrigin())
+        && (!heard.isEmpty() || otherFounders(told).findAny().isEmpty());
   }
 
   /** Those of the map's other founders, but for any that are absent or empty. */

@@ -39,12 +39,6 @@ public interface Machine {
   /** As {@link org.lattice.replication.Fork#copy}. The parent has been equipped. */
   boolean fork(int parent, int child, Consumer<Storage> prepare);
 
-  /**
-   * Blocks. Moves a shard's closed log and store to where an operator finds them, and leaves its
-   * storage empty.
-   */
-  void setAside(int shard);
-
   /** On the shard's loop: its store has been opened, and nothing has been applied to it yet. */
   default void opened(int shard) {}
 

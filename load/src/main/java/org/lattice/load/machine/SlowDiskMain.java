@@ -38,7 +38,8 @@ public final class SlowDiskMain {
                 real.store(),
                 real.memory(),
                 real.urgent(),
-                real.background()));
+                real.background(),
+                real.setAside()));
   }
 
   private static Disk slowed(Disk disk, long nanos) {

@@ -20,7 +20,8 @@ final class TimedCommits {
         real.store(),
         real.memory(),
         new TimedWorker(loop, commitNanos),
-        real.background());
+        real.background(),
+        real.setAside());
   }
 
   /** Without their syncs the jobs do not block, so they need no thread. */

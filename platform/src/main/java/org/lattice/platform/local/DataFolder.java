@@ -31,11 +31,16 @@ public final class DataFolder implements AutoCloseable {
   private final Storage storage;
 
   private DataFolder(Path folder, Closeable lock, MachineMemory memory, Executor loop) {
-    this(folder, lock, memory, loop, () -> {});
+    this(folder, lock, memory, loop, () -> {}, () -> new ShardFolders(folder).setAside(0));
   }
 
   private DataFolder(
-      Path folder, Closeable lock, MachineMemory memory, Executor loop, Runnable require) {
+      Path folder,
+      Closeable lock,
+      MachineMemory memory,
+      Executor loop,
+      Runnable require,
+      Runnable setAside) {
     this.index = folder.resolve("index");
     this.lock = lock;
     this.memory = memory;
@@ -53,7 +58,8 @@ public final class DataFolder implements AutoCloseable {
             store,
             memory.bytes(),
             urgent,
-            background);
+            background,
+            setAside);
   }
 
   /**
@@ -88,8 +94,8 @@ public final class DataFolder implements AutoCloseable {
   }
 
   /** One inside a folder that is locked. {@code require} throws unless it has been made. */
-  static DataFolder openWithin(Path folder, Executor loop, Runnable require) {
-    return new DataFolder(folder, () -> {}, MachineMemory.of(folder), loop, require);
+  static DataFolder openWithin(Path folder, Executor loop, Runnable require, Runnable setAside) {
+    return new DataFolder(folder, () -> {}, MachineMemory.of(folder), loop, require, setAside);
   }
 
   static void make(Path folder) throws IOException {

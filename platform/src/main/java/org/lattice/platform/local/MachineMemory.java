@@ -19,6 +19,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Storage;
@@ -29,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * A data folder's {@link Storage#memory}: a mapped file in tmpfs, named after the folder's path. A
  * link beside it leads to the folder, so that it can be deleted once that is gone.
  *
- * <p>It is cleared if another folder has taken that path, or if the machine seems to have booted at
- * another time. A machine that is put back to a snapshot of its memory seems so once its clock is
- * set.
+ * <p>It is cleared if another folder has taken that path, if a process has run on the folder
+ * without it, or if the machine seems to have booted at another time. A machine that is put back to
+ * a snapshot of its memory seems so once its clock is set.
  */
 public final class MachineMemory implements AutoCloseable {
   /** Ends the name of a folder that is being prepared. */
@@ -43,6 +44,7 @@ public final class MachineMemory implements AutoCloseable {
       PosixFilePermissions.fromString("rwx------");
   private static final String OWNER = "unix:uid";
   private static final String LINK = ".folder";
+  private static final String TIE = "memory";
   private static final int BOOT_AT = 0;
   private static final int FOLDER_AT = 8;
   private static final int HEADER_BYTES = 16;
@@ -82,6 +84,11 @@ public final class MachineMemory implements AutoCloseable {
           "After a restart this node will wait for all its siblings, because it cannot use {}: {}",
           tmpfs,
           e.toString());
+      try {
+        disown(folder);
+      } catch (IOException _) {
+        // A folder that takes no writes makes no promises.
+      }
       return ofProcess();
     }
   }
@@ -114,15 +121,14 @@ public final class MachineMemory implements AutoCloseable {
       if (file.tryLock() == null) {
         throw new IOException(path + " is in use by another process");
       }
-      Object identity = Files.readAttributes(nowAt, BasicFileAttributes.class).fileKey();
-      return new MachineMemory(file, map(file, bootSeconds, hash(identity)));
+      return new MachineMemory(file, map(file, bootSeconds, nowAt));
     } catch (IOException e) {
       file.close();
       throw e;
     }
   }
 
-  private static ByteBuffer map(FileChannel file, long bootSeconds, long folder)
+  private static ByteBuffer map(FileChannel file, long bootSeconds, Path folder)
       throws IOException {
     // Written out, since a page that a full tmpfs cannot give would fault when it is first used.
     ByteBuffer zeros = ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - file.size()));
@@ -131,10 +137,11 @@ public final class MachineMemory implements AutoCloseable {
     }
     ByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     if (Math.abs(mapped.getLong(BOOT_AT) - bootSeconds) > MOST_STEP_SECONDS
-        || mapped.getLong(FOLDER_AT) != folder) {
+        || mapped.getLong(FOLDER_AT) != identity(folder)) {
       mapped.put(HEADER_BYTES, new byte[Storage.MEMORY_BYTES]);
+      disown(folder);
     }
-    mapped.putLong(BOOT_AT, bootSeconds).putLong(FOLDER_AT, folder);
+    mapped.putLong(BOOT_AT, bootSeconds).putLong(FOLDER_AT, identity(folder));
     return mapped.slice(HEADER_BYTES, Storage.MEMORY_BYTES);
   }
 
@@ -178,8 +185,20 @@ public final class MachineMemory implements AutoCloseable {
     return own.resolve(Hashing.sha256().hashString(folder.toString(), UTF_8).toString());
   }
 
-  private static long hash(Object value) {
-    return Hashing.sha256().hashString(value.toString(), UTF_8).asLong();
+  private static long identity(Path folder) throws IOException {
+    Object inode = Files.readAttributes(folder, BasicFileAttributes.class).fileKey();
+    Path tie = folder.resolve(TIE);
+    return Hashing.sha256()
+        .newHasher()
+        .putString(inode.toString(), UTF_8)
+        .putBytes(Files.exists(tie) ? Files.readAllBytes(tie) : new byte[0])
+        .hash()
+        .asLong();
+  }
+
+  /** No memory that an earlier process left fits the folder any more, wherever it is. */
+  private static void disown(Path folder) throws IOException {
+    Files.writeString(folder.resolve(TIE), UUID.randomUUID().toString());
   }
 
   /** The present time less the time since the boot, so it moves when the clock is set. */

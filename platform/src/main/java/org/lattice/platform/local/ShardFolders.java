@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The data of the shards other than the root: a {@link DataFolder} for each, in {@code shards/N} of
@@ -24,6 +26,7 @@ import org.lattice.platform.StorageException;
 public final class ShardFolders {
   public static final String NAME = "shards";
 
+  private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
   private static final String LEFT_BEHIND = "left-behind";
 
   /** In this order, since a store without its log is only an old disk. */
@@ -55,19 +58,26 @@ public final class ShardFolders {
     }
   }
 
-  /** Empties a closed shard's folder without deleting anything. Returns where its data went. */
-  public Path setAside(int shard) throws IOException {
-    Path all = Files.createDirectories(root.resolve(LEFT_BEHIND));
-    Path aside = Files.createTempDirectory(all, "shard-" + shard + "-");
-    Folders.sync(all);
-    Folders.sync(root);
-    for (String part : PARTS) {
-      Files.move(of(shard).resolve(part), aside.resolve(part), ATOMIC_MOVE);
-      Files.createDirectory(of(shard).resolve(part));
-      Folders.sync(aside);
-      Folders.sync(of(shard));
+  /** Empties a closed shard's folder without deleting anything. */
+  void setAside(int shard) {
+    Path all = root.resolve(LEFT_BEHIND);
+    try {
+      Path aside = Files.createTempDirectory(Files.createDirectories(all), "shard-" + shard + "-");
+      LOG.warn(
+          "This node's copy of shard {} is of a history that the domain has left. Moving it to {}",
+          shard,
+          aside);
+      Folders.sync(all);
+      Folders.sync(root);
+      for (String part : PARTS) {
+        Files.move(of(shard).resolve(part), aside.resolve(part), ATOMIC_MOVE);
+        Files.createDirectory(of(shard).resolve(part));
+        Folders.sync(aside);
+        Folders.sync(of(shard));
+      }
+    } catch (IOException e) {
+      throw FileDisk.failure("move data to", all, e);
     }
-    return aside;
   }
 
   /** Deletes those that have neither a log nor a store. None may be open. */
@@ -101,7 +111,8 @@ public final class ShardFolders {
         loop,
         () -> {
           var _ = made.get();
-        });
+        },
+        () -> setAside(shard));
   }
 
   private synchronized Path make(Path own) {

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
 import org.lattice.platform.Storage;
@@ -69,7 +70,8 @@ public final class SimulatedStorage {
         store,
         ByteBuffer.wrap(memory),
         new SlowWorker(process, true),
-        new SlowWorker(process, false));
+        new SlowWorker(process, false),
+        this::setAside);
   }
 
   /** The shards that have storage here, apart from the first. */
@@ -90,21 +92,30 @@ public final class SimulatedStorage {
     shards.remove(shard);
   }
 
-  /** Empties a closed shard's storage, and keeps what it had in {@link #leftBehind}. */
-  public void setAside(int number) {
-    SimulatedStorage shard = shard(number);
-    leftBehind.add(shard.copy());
-    shard.disk.list().forEach(shard.disk::delete);
-    shard.store.erase();
-    shard.setAside = true;
+  private void setAside() {
+    leftBehind.add(copy());
+    disk.list().forEach(disk::delete);
+    store.erase();
+    setAside = true;
   }
 
+  /** What has been set aside, of any shard. */
   public List<SimulatedStorage> leftBehind() {
-    return List.copyOf(leftBehind);
+    return Stream.concat(
+            leftBehind.stream(),
+            shards.values().stream().flatMap(shard -> shard.leftBehind.stream()))
+        .toList();
   }
 
   /** Drops the shards that were set aside, and have stayed empty. End the process first. */
   public void prune() {
+    shards
+        .values()
+        .forEach(
+            shard -> {
+              leftBehind.addAll(shard.leftBehind);
+              shard.leftBehind.clear();
+            });
     shards.values().removeIf(shard -> shard.setAside && shard.disk.list().isEmpty());
   }
 

@@ -65,9 +65,23 @@ class MachineMemoryTest {
   }
 
   @Test
+  void itIsClearedAfterAProcessThatHadNone() throws IOException {
+    MachineMemory.of(folder, tmpfs.resolve("missing")).close();
+
+    assertThat(found(folder, BOOT)).isZero();
+  }
+
+  @Test
+  void itIsClearedAfterAProcessThatHadAnother() throws IOException {
+    MachineMemory.open(folder, Files.createDirectory(tmpfs.resolve("other")), BOOT).close();
+
+    assertThat(found(folder, BOOT)).isZero();
+  }
+
+  @Test
   void thatOfADeletedFolderIsSweptAway() throws IOException {
     int ofOne = MoreFiles.listFiles(own()).size();
-    Files.delete(folder);
+    MoreFiles.deleteRecursively(folder);
     found(Files.createDirectory(folder.resolveSibling("other")), BOOT);
     assertThat(MoreFiles.listFiles(own())).hasSize(ofOne);
   }

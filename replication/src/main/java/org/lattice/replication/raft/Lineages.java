@@ -26,7 +26,6 @@ final class Lineages {
   static final long UNKNOWN = 0;
 
   private final Map<Integer, Report> holders = new TreeMap<>();
-  private final boolean overriddenTwice;
 
   Lineages(Map<Integer, Report> reports) {
     reports.forEach(
@@ -44,7 +43,7 @@ final class Lineages {
                 : report);
     boolean oneSetup = origins(_ -> true) == 1 && nodes(Report::getUnnamed).isEmpty();
     OptionalInt disputed = oneSetup ? disputedEra(all) : OptionalInt.empty();
-    overriddenTwice = disputed.isPresent();
+
     disputed.ifPresent(
         era ->
             holders.replaceAll(
@@ -86,7 +85,7 @@ final class Lineages {
   }
 
   /**
-   * Whether the other two have a leader, by an operator's command that gave up this node's history.
+   * Whether the other two have a leader, which took an operator's command or a third node's vote.
    * Without a leader they may be the ones with old disks.
    */
   boolean overrule(int node) {
@@ -95,9 +94,9 @@ final class Lineages {
       return false;
     }
     Predicate<Report> other = report -> report.getOrigin() != own.getOrigin();
-    Predicate<Report> later = report -> overriddenTwice || restores(report) > restores(own);
+
     return origins(other) == 1
-        && nodes(other.and(later)).size() == 2
+        && nodes(other).size() == 2
         && !nodes(other.and(Report::getLeader)).isEmpty();
   }
 
@@ -189,7 +188,9 @@ final class Lineages {
             .map(one -> nodes(other -> other.getOrigin() == one.getOrigin()).toString())
             .distinct()
             .collect(joining(" and "));
-    return "nodes " + groups + " hold different restores or setups; empty those that are wrong";
+    return "nodes "
+        + groups
+        + " hold different restores or setups. Keep every data folder. Give each node its own back, or move aside those that are wrong";
   }
 
   /** Emptying them could lose a commit, since a node that is not yet heard may be restored too. */

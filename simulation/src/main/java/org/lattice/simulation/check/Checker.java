@@ -12,8 +12,11 @@ import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.members.OwnMap;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.FederationProto;
@@ -70,14 +73,16 @@ public final class Checker implements Observer {
           @Override
           public void appended(ConversationCopy copy, Segment segment) {
             trace.add(() -> node + " has " + copy.id() + " to " + segment.end());
-            History history = history(copy.id());
-            segment.versions().forEach(version -> history.applied(ledger.domain(), version));
+            if (!isLeftBehind(node, ledger)) {
+              History history = history(copy.id());
+              segment.versions().forEach(version -> history.applied(ledger.domain(), version));
+            }
           }
 
           @Override
           public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
             trace.add(() -> node + " refuses " + Trace.describe(refusal));
-            if (copy.hosted()) {
+            if (copy.hosted() && !isLeftBehind(node, ledger)) {
               var verdict = new History.Verdict(refusal.getCode(), copy.version());
               history(copy.id())
                   .refusedByHost(Refusals.writer(refusal), refusal.getNumber(), verdict);
@@ -92,6 +97,14 @@ public final class Checker implements Observer {
             }
           }
         });
+  }
+
+  /** It may commit the end of its log. A client that was shown any of that breaks a promise. */
+  private static boolean isLeftBehind(SimulatedNode node, Ledger ledger) {
+    var stamp = node.shards().map().stamp();
+    return ledger.shard() != ShardMap.ROOT
+        && node.shards().map().shard(ledger.shard()) == null
+        && !OwnMap.names(stamp, Epochs.setup(ledger.store()));
   }
 
   @Override

@@ -5,7 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +33,11 @@ final class Disks {
 
   private @Nullable Taken backup;
 
+  /** All that were ever taken. */
+  private final List<Taken> backups = new ArrayList<>();
+
   /** Added nodes that have kept their data through a restore. */
   private final Map<SimulatedNode, SimulatedStorage> outliving = new HashMap<>();
-
-  private final Set<SimulatedStorage> outlivingCopies = new HashSet<>();
 
   /** A whole backup and any of changes, and the versions that they have at least. */
   private record Taken(List<ByteString> files, Map<String, Long> versions) {}
@@ -50,11 +51,7 @@ final class Disks {
 
   /** Keeps the node's disk as it is now, to come back later as an old one. */
   void copy(SimulatedNode node) {
-    SimulatedStorage copy = node.storage().copy();
-    copies.put(node.number(), copy);
-    if (!members().contains(node)) {
-      outlivingCopies.add(copy);
-    }
+    copies.put(node.number(), node.storage().copy());
   }
 
   /** Returns false if another node's disk is still bad. */
@@ -85,20 +82,8 @@ final class Disks {
       anyShard(disk).store().damage(world.dice().random());
     }
     node.restart(disk.withMemoryOf(node.storage()));
-    if (fault == Fault.OLD_DISK && outlivingCopies.contains(copies.get(node.number()))) {
-      emptyOnceAskedTo(node);
-    }
-    return true;
-  }
 
-  /** It has the very disk of a node that outlived the restore, and must say so. */
-  private void emptyOnceAskedTo(SimulatedNode node) {
-    if (node.shards().fence().hasOutlivedRestore()) {
-      world.trace().add(() -> "the operator empties " + node);
-      node.restart(new SimulatedStorage(world.federation().scheduler()));
-    } else {
-      world.after(Duration.ofSeconds(10), () -> emptyOnceAskedTo(node));
-    }
+    return true;
   }
 
   List<SimulatedNode> members() {
@@ -210,30 +195,36 @@ final class Disks {
                   domain
                       .backUp(node, momentOf(earlier))
                       .thenAccept(
-                          bytes ->
-                              backup =
-                                  new Taken(
-                                      ImmutableList.<ByteString>builder()
-                                          .addAll(earlier)
-                                          .add(bytes)
-                                          .build(),
-                                      versions));
+                          bytes -> {
+                            backup =
+                                new Taken(
+                                    ImmutableList.<ByteString>builder()
+                                        .addAll(earlier)
+                                        .add(bytes)
+                                        .build(),
+                                    versions);
+                            backups.add(backup);
+                          });
             });
   }
 
   /** Returns false unless the backup and the followers together hold every saved version. */
   boolean restore() {
-    Taken taken = backup;
+    Taken taken = backups.size() > 1 && world.dice().oneIn(3) ? world.dice().pick(backups) : backup;
     if (taken == null
         || !world.checker().histories().stream().allMatch(history -> survives(history, taken))) {
       return false;
     }
     spoiled.addAll(domain.nodes());
-    world.tally().add("restores of several shards", hasSplitBackup() ? 1 : 0);
+    boolean split = momentOf(taken.files()).getShardsCount() > 1;
+    world.tally().add("restores of several shards", split ? 1 : 0);
+    world.tally().add("restores of an older backup", taken.equals(backup) ? 0 : 1);
     world.tally().add("restores of several files", taken.files().size() > 1 ? 1 : 0);
-    // A node that is added afterwards is a new one, whatever its number.
-    copies.keySet().removeIf(node -> node >= SimulatedDomain.NODES);
-    if (world.dice().oneIn(2)) {
+    if (!split && taken.files().size() == 1 && world.dice().oneIn(3)) {
+      world.trace().add(() -> "an earlier release restores " + domain.name());
+      world.tally().add("restores by an earlier release", 1);
+      domain.restoreOnlyRoots(taken.files().getFirst());
+    } else if (world.dice().oneIn(2)) {
       domain.restore(taken.files(), 1);
     } else if (domain.nodes().stream().allMatch(Disks::leavesRootToFounders)) {
       restoreBesideAddedNodes(taken);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Overrides;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.simulated.SimulatedNetwork;
@@ -46,8 +47,10 @@ final class Nemesis {
   /** Half of all faults strike here, so that they overlap. */
   private final SimulatedDomain victim;
 
-  /** One restore a run: a second could lose the only other copy of the first one's tail. */
-  private boolean restored;
+  /**
+   * One domain a run goes back: a second could lose the only other copy of the first one's tail.
+   */
+  private @Nullable SimulatedDomain wentBack;
 
   private record Direction(String from, String to) {}
 
@@ -108,10 +111,10 @@ final class Nemesis {
     ShardMap map = lost.shards().map();
     boolean oldRoot =
         mayGoBack
-            && !restored
+            && wentBack == null
             && map.shards().size() > 1
             && map.holding(0).nodes().contains(lost.number());
-    restored |= oldRoot;
+    wentBack = oldRoot ? domain : wentBack;
     world.trace().add(() -> "OVERRIDE without " + lost + (oldRoot ? ", on an old root" : ""));
     world.tally().add(oldRoot ? "overrides of an old root" : "overrides", 1);
     ofDomain.lose(lost, oldRoot);
@@ -134,7 +137,7 @@ final class Nemesis {
         Duration.ofSeconds(10),
         () -> {
           SimulatedDomain domain = world.federation().domain(lost.domain().settings().domain());
-          if (lost.replica().status().state().contains("empty those that are wrong")
+          if (lost.replica().status().state().contains("hold different restores")
               && domain.currentLeader().isEmpty()) {
             world.trace().add(() -> "the operator empties " + lost);
             lost.restart(
@@ -242,10 +245,11 @@ final class Nemesis {
           ofDomain.backUp(node);
           return false;
         }
-        if (restored || !ofDomain.restore()) {
+        if ((wentBack != null && !(wentBack.equals(domain) && dice.oneIn(3)))
+            || !ofDomain.restore()) {
           return false;
         }
-        restored = true;
+        wentBack = domain;
       }
       case KEY_ROTATION -> world.federation().trust().rotate(domain.name());
       case LINK_DOWN -> linkDown(fault, List.of(domain.name()));

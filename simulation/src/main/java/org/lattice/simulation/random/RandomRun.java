@@ -34,6 +34,9 @@ public final class RandomRun {
   private static final int SEEDS_PER_LARGE_STORE = 3;
   private static final int SEEDS_PER_LATE_DIRECTORY = 4;
 
+  /** Their stores are flushed as seldom as real ones, so a restart replays nearly the whole log. */
+  private static final int SEEDS_PER_RARE_FLUSHES = 5;
+
   private final World world;
 
   /** For trust and clocks, so that they change no other choice of the run. */
@@ -64,9 +67,11 @@ public final class RandomRun {
     readsAhead = seed % SEEDS_PER_LARGE_STORE == 0;
     checksInboxes = seed % SEEDS_PER_INBOX_CHECK == 0;
     secondRelay = new SecondRelay(seed, names);
-    Federation federation =
-        new Federation(
-            seed, options(dice, upgrades::begin).withRelays(secondRelay::listedBy), names);
+    Federation.Options options = options(dice, upgrades::begin);
+    if (seed % SEEDS_PER_RARE_FLUSHES == 1) {
+      options = new Federation.Options(options.settings(), Federation.Options.PRODUCTION.replica());
+    }
+    Federation federation = new Federation(seed, options.withRelays(secondRelay::listedBy), names);
     Trace trace =
         lines == null
             ? Trace.NONE

@@ -6,7 +6,7 @@ import org.lattice.replication.log.StoreFormat;
 import org.lattice.simulation.SimulatedNode;
 
 /**
- * In some runs the domains begin with the format of the release before, as if their nodes had just
+ * In some runs the domains begin with the format of an earlier release, as if their nodes had just
  * been upgraded. Their operators then try to finish that, at any moment and through any node.
  */
 final class Upgrades {
@@ -17,14 +17,16 @@ final class Upgrades {
   private final Dice dice;
 
   private final boolean unfinished;
+  private final int firstFormat;
 
   Upgrades(long seed) {
     dice = new Dice(new SplittableRandom(Long.reverse(seed)).split());
     unfinished = dice.oneIn(RUNS_PER_UPGRADE);
+    firstFormat = dice.between(StoreFormat.UNRAISED, StoreFormat.NEWEST - 1);
   }
 
   Settings begin(Settings settings) {
-    return unfinished ? settings.withFirstFormat(StoreFormat.UNRAISED) : settings;
+    return unfinished ? settings.withFirstFormat(firstFormat) : settings;
   }
 
   void step(World world) {
