@@ -34,12 +34,9 @@ import org.lattice.platform.local.ShardFolders;
 import org.lattice.platform.local.ThreadWorker;
 import org.lattice.relay.CrossThreadPort;
 import org.lattice.relay.RelayClient;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Gives each of a node's shards its loop, its folder and its ends of the node's connections. */
 final class ShardHardware implements Machine {
-  private static final Logger LOG = LoggerFactory.getLogger(ShardHardware.class);
   private static final int MOST_SPARE_CORES = 4;
 
   private final Node.Hardware hardware;
