@@ -29,9 +29,10 @@ export async function until(what, test, ms = 60_000) {
   return value;
 }
 
+/** The main thread shows as a zombie while others still hold the files. */
 const alive = (pid) => {
   try {
-    return !/^State:\s+Z/m.test(fs.readFileSync(`/proc/${pid}/status`, "utf8"));
+    return !/^State:\s+Z[^]*^Threads:\s+1$/m.test(fs.readFileSync(`/proc/${pid}/status`, "utf8"));
   } catch {
     return false;
   }
