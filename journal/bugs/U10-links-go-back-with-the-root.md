@@ -11,3 +11,11 @@ SCIM's newer records, its groups, and doubts about roles exist only at the root,
 **Test.** `WentBackTest.aRootThatWentBackStillKnowsADisabledPersonByTheirLink`, which failed before.
 
 **Cost.** None outside an override.
+
+## A newer user could not be deactivated
+
+That loss also kept a leaver in. The account came back and its record did not, so the directory's `active: false` or `DELETE` got 404. A restore did the same to an account of the backup that had been provisioned since.
+
+From format 5 such an account gets a bare record under its old id. No query finds it, so the directory can also make the user anew. The test is `WentBackTest.theDirectoryCanStillDeleteAUserWhoIsNewerThanTheRoot`.
+
+Groups still go back, as all else that only the overridden shard had. They give no access, and no other disk has them. `aGroupOutlastsARootThatWentBack` is expected to fail.

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -16,15 +17,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
+import org.lattice.domain.Domain;
 import org.lattice.domain.Overrides;
 import org.lattice.domain.Shards;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Links;
+import org.lattice.domain.account.Resources;
 import org.lattice.domain.account.Tokens;
+import org.lattice.domain.admin.Provisioning;
 import org.lattice.domain.admin.SignOns;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.proto.BackupProto.Moment;
+import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.platform.simulated.SimulatedStorage;
@@ -97,6 +103,52 @@ class WentBackTest extends ShardStory {
     assertThat(signIn).isCompletedExceptionally();
     assertThat(signIn.exceptionNow()).hasMessageContaining("disabled");
     lost.restart();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDirectoryCanStillDeleteAUserWhoIsNewerThanTheRoot(boolean makesHimAnew) {
+    var user = new Provisioning.User(null, null, true);
+    Provisioning directory = loseAtTheRoot(before -> before.putUser(draft("1"), user));
+
+    if (makesHimAnew) {
+      var identity = Links.identity("an issuer", "his subject");
+      sharded.call(
+          root -> new SignOns(root).link(List.of(new SignOns.Link("new", identity)), false));
+      sharded.call(_ -> directory.putUser(draft("2"), new Provisioning.User(null, identity, true)));
+    }
+    sharded.call(_ -> directory.removeUser(makesHimAnew ? "2" : "1"));
+
+    assertThat(sharded.call(root -> root.accounts().find("new")).orElseThrow().disabled()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "U10: only the root has groups", withExceptions = AssertionError.class)
+  void aGroupOutlastsARootThatWentBack() {
+    Provisioning directory = loseAtTheRoot(before -> before.putGroup(draft("1")));
+
+    var found = sharded.call(_ -> directory.find(Resources.GROUPS, "1"));
+
+    assertThat(found).isPresent();
+  }
+
+  private <T> Provisioning loseAtTheRoot(Function<Provisioning, CompletableFuture<T>> call) {
+    halve(ROOT);
+    List<SimulatedStorage> old = disks();
+    sharded.call(root -> call.apply(directoryOf(root)));
+    override(node -> node.storage().copyWith(ROOT, old.get(node.number())));
+    federation.await("all serve", () -> kept.stream().allMatch(SimulatedNode::servesEveryShard));
+    lost.restart();
+    return directoryOf(kept.getFirst().domain());
+  }
+
+  private static Provisioning directoryOf(Domain root) {
+    return new Provisioning(root, new Provisioning.Naming(false, null), _ -> Optional.empty());
+  }
+
+  private static Provisioning.Draft draft(String id) {
+    ResourceRow row = ResourceRow.newBuilder().setId(id).build();
+    return new Provisioning.Draft(null, row, new Resources.Term("name", "new"), List.of());
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 
@@ -94,6 +95,24 @@ public enum Resources {
   /** The prefix of their own rows. */
   public byte[] table() {
     return Keys.RESOURCE.of(kind);
+  }
+
+  /**
+   * Gives an account that has outlasted its resource a bare one, so that the directory can still
+   * deactivate it. That has no terms, so the directory can also make the user anew.
+   */
+  public static void keepUser(AccountChange change, String name, AccountRow account) {
+    String id = account.getResource();
+    if (!id.isEmpty() && USERS.find(change::read, id) == null) {
+      ResourceRow bare =
+          ResourceRow.newBuilder()
+              .setId(id)
+              .setName(name)
+              .setJson("{\"userName\":\"" + name + "\"}")
+              .setLastExternalId(account.getIdentity().getSubject())
+              .build();
+      change.write(Stored.put(Keys.RESOURCE.of(USERS.kind, id), bare.toByteString()));
+    }
   }
 
   /** Returns whether there was one. */

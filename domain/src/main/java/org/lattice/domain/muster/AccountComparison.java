@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountChange;
+import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Resources;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Keys;
@@ -143,7 +145,12 @@ final class AccountComparison {
   /** No other shard has the rows by which the root finds links, names and locks. */
   private void index(ByteString key, @Nullable Row old, @Nullable Row now, AccountChange change) {
     if (ledger.shard() == ShardMap.ROOT && key.byteAt(0) == ACCOUNT) {
-      change.index(Keys.name(key.toByteArray(), 1), account(old), account(now));
+      String name = Keys.name(key.toByteArray(), 1);
+      AccountRow account = account(now);
+      change.index(name, account(old), account);
+      if (account != null && ledger.format() >= AccountRows.FORMAT_WITH_LEAVERS) {
+        Resources.keepUser(change, name, account);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package org.lattice.domain.restore;
 
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Links;
+import org.lattice.domain.account.Resources;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.Stored;
@@ -58,6 +59,7 @@ final class Verdicts {
     AccountRow now = change.guarded().get(found.getName());
     if (proven && !found.getApart() && old.getGeneration() >= now.getGeneration()) {
       change.put(found.getName(), old.toBuilder());
+      Resources.keepUser(change, found.getName(), old);
       return;
     }
     boolean unlinked = mayBeUnlinked(now, old);

@@ -1,11 +1,13 @@
 package org.lattice.domain.follow;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.SignerGate;
@@ -18,6 +20,7 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Keyring;
 import org.lattice.trust.Signer;
 import org.lattice.trust.testing.TestFederation;
 
@@ -84,6 +87,32 @@ class ScreeningTest {
     assertThat(List.of(old, early)).doesNotContain(0L);
     assertThatThrownBy(() -> screen(old)).hasMessageContaining("revoked");
     assertThatThrownBy(() -> screen(early)).hasMessageContaining("revoked");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U17: without a root, any key could be the author's",
+      withExceptions = AssertionError.class)
+  void recoveredHistoryWithAMadeUpAuthorsKeyIsTurnedDown() {
+    Keyring madeUp = trust.untrusted("c.test");
+    trust.lackRoot("a.test", "c.test");
+    gate.log(trust.keyring("a.test").own());
+    gate.log(madeUp.own());
+    Segment forged =
+        new ScriptedHistory(
+                "a.test/pad",
+                name -> name.equals("c.test") ? madeUp : trust.keyring(name),
+                loop::wallMillis)
+            .create("ann@a.test", "hi", List.of("cy@c.test"))
+            .type("cy@c.test", "!")
+            .segment(0, 2);
+    var received = new ReceivedSegment(forged, 0, false, 0, null);
+    var screening = new Screening(loop, ledger, gate);
+
+    assertThatThrownBy(
+        () ->
+            checkState(
+                screening.keys(ledger.conversation("a.test/pad"), received, false).isEmpty()));
   }
 
   private void revoke() {
