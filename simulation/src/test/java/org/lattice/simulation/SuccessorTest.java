@@ -186,6 +186,23 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void soItDoesBeforeItsDomainHasTheSuccessorAndItsRepeatAfterARestoreIsKnown() {
+    List<Span> text = List.of(new Span("Down", Attributes.NONE));
+    await(write(ANN, "status").post(PAD, 0, text));
+    federation.runFor(ofSeconds(5));
+    ByteString backup = backUp(A);
+    setRelay(200, Double.POSITIVE_INFINITY);
+    Successor next = successor(null, true);
+    assertThat(answer(next.run())).isEqualTo("ok");
+
+    Write.Posted posted = await(write(ANN, "status").post(next.id(), 0, text));
+    assertThat(posted.outcome()).isInstanceOf(Outcome.Saved.class);
+
+    federation.domain(A).restore(backup, SimulatedDomain.NODES);
+    assertThat(await(write(ANN, "status").post(next.id(), 0, text))).isEqualTo(posted);
+  }
+
+  @Test
   void onlyTheVerySameRepeatGetsItsAnswerOnceTheCallerIsOutOfTheOrigin() {
     Outcome first = await(successor(null, true).run());
     save(new Op.RemoveParticipant(BOB));

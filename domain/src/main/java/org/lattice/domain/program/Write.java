@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,11 @@ public final class Write {
     return isSaved(document) ? document.lastVersion(writer) : 0;
   }
 
+  /** Whether an earlier try has used the key there. */
+  public CompletableFuture<Boolean> isKeyTaken(String conversation) {
+    return onceInvited(conversation, this::isRepeat);
+  }
+
   /** A name for a conversation that this write creates. A repeat's is the same after a restore. */
   public String conversationName() {
     Services services = domain.services();
@@ -136,9 +142,33 @@ public final class Write {
    * there it gets another id than {@link #messageId}.
    */
   public CompletableFuture<Posted> post(String conversation, long parent, List<Span> spans) {
-    return withDocument(
-            conversation, (services, document) -> completedFuture(messageIds(services, document)))
+    return onceInvited(conversation, this::messageIds)
         .thenCompose(ids -> post(conversation, parent, spans, ids));
+  }
+
+  /** Reads the document, once any invitation that is on its way has come. */
+  private <T> CompletableFuture<T> onceInvited(
+      String conversation, BiFunction<Services, Conversation, T> reader) {
+    Predicate<Throwable> isOutside =
+        cause -> DeniedException.hasCode(cause, DeniedException.NOT_FOUND);
+    return new Absence(domain, caller.address(), conversation)
+        .confirm(
+            isOutside,
+            () ->
+                withDocument(
+                    conversation,
+                    (services, document) -> {
+                      if (!isRepeat(services, document)
+                          && !Reads.admits(services, document, caller.address())) {
+                        throw DeniedException.notFound(conversation);
+                      }
+                      return completedFuture(reader.apply(services, document));
+                    }))
+        .exceptionallyCompose(
+            failure ->
+                isOutside.test(Absence.cause(failure))
+                    ? withDocument(conversation, reader.andThen(CompletableFuture::completedFuture))
+                    : failedFuture(failure));
   }
 
   private CompletableFuture<Posted> post(
@@ -163,7 +193,7 @@ public final class Write {
     return services.ledger().format() >= FORMAT_WITH_SUCCESSORS_IDS
             && document.attributes().containsKey(Successor.ORIGIN)
         ? List.of(apart, messageId())
-        : List.of(messageId());
+        : List.of(messageId(), apart);
   }
 
   /**
