@@ -9,9 +9,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -63,6 +63,7 @@ final class WebSocketConnection {
 
   private boolean flushDue;
   private boolean closing;
+  private boolean clientHasClosed;
 
   private long takenBytes;
 
@@ -219,7 +220,7 @@ final class WebSocketConnection {
       if (queue.bytes() > 0) {
         loop.execute(this::scheduleFlush);
       } else if (closing) {
-        output.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        output.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> endOutput());
       }
     }
     long held = queue.heldBytes();
@@ -231,6 +232,11 @@ final class WebSocketConnection {
     meter.setOutputBehind(queue.bytes() >= STOP_READING_BYTES);
   }
 
+  /** Closing on unread input would reset the connection, and drop what is still on its way out. */
+  private void endOutput() {
+    var _ = clientHasClosed ? channel.close() : ((DuplexChannel) channel).shutdownOutput();
+  }
+
   private final class Reader extends SimpleChannelInboundHandler<WebSocketFrame> {
     Reader() {
       super(WebSocketFrame.class);
@@ -238,7 +244,11 @@ final class WebSocketConnection {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+      clientHasClosed |= frame instanceof CloseWebSocketFrame;
       if (closing) {
+        if (clientHasClosed && ((DuplexChannel) channel).isOutputShutdown()) {
+          abort();
+        }
         return;
       }
       ByteString payload = UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(frame.content()));

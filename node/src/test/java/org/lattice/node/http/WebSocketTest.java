@@ -180,6 +180,21 @@ class WebSocketTest {
   }
 
   @Test
+  void aClientThatIsStillSendingIsNotReset() throws Exception {
+    byte[] emptyMessage = {(byte) 0x82, (byte) 0x80, 0, 0, 0, 0};
+    try (Socket client = connectWithoutReading()) {
+      WebSocket socket = accepted.take();
+      onLoop(socket, socket::close);
+      assertThat(client.getInputStream().readAllBytes()).endsWith(0x88, 2, 3, 0xE8);
+
+      for (int i = 0; i < 10; i++) {
+        client.getOutputStream().write(emptyMessage);
+      }
+    }
+    closed.take();
+  }
+
+  @Test
   void aMessageThatTheListenerFailsOnClosesOnlyItsSocket() throws Exception {
     connect().sendBinary(US_ASCII.encode("bug"), true).join();
     assertThat(heard.take()).isEqualTo(1011);
