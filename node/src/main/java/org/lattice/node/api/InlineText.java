@@ -41,7 +41,7 @@ final class InlineText {
 
   private static final String PICTURE = "picture";
   private static final int MOST_LINK_LENGTH = 2500;
-  private static final Pattern SAFE_LINK = Pattern.compile("(?is)(https?|mailto):.+");
+  static final Pattern SAFE_LINK = Pattern.compile("(?is)(https?|mailto):.+");
 
   /** What the renderers write unchanged. Any other address goes into a tag. */
   private static final Pattern SIMPLE_LINK =

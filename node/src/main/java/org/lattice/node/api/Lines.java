@@ -13,7 +13,7 @@ import org.lattice.document.Span;
 import org.lattice.node.http.HttpException;
 
 /** Rich text that is being put together from another format, a line at a time. */
-final class Lines {
+sealed class Lines permits EarlierLines {
   private final List<Span> spans = new ArrayList<>();
   private final StringBuilder text = new StringBuilder();
   private Map<String, String> attributes = Map.of();
@@ -43,7 +43,7 @@ final class Lines {
     return url.isEmpty() || isTooLong(url) ? style : with(style, "link", url);
   }
 
-  private static boolean isTooLong(String url) {
+  static boolean isTooLong(String url) {
     return url.length() > Limits.ATTRIBUTE_VALUE_BYTES
         || Utf8.encodedLength(url) > Limits.ATTRIBUTE_VALUE_BYTES;
   }
@@ -116,10 +116,16 @@ final class Lines {
     }
   }
 
-  /** An address that was too long to be a link follows its text. */
+  /**
+   * An address that is too long for a link, or of a kind that no reader is shown, follows its text.
+   */
   void endLink(String url) {
     if (isTooLong(url)) {
       add(" " + url, Map.of(), Map.of());
+    } else if (!url.isEmpty()
+        && !InlineText.SAFE_LINK.matcher(url).matches()
+        && !url.contentEquals(text)) {
+      add(" (" + url + ")", Map.of(), Map.of());
     }
   }
 
@@ -132,6 +138,10 @@ final class Lines {
               start(marker);
               add(line, Map.of());
             });
+  }
+
+  boolean isEmpty() {
+    return size == 0;
   }
 
   boolean isBlank() {

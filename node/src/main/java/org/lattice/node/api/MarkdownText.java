@@ -3,12 +3,13 @@ package org.lattice.node.api;
 import static org.lattice.node.api.Lines.marker;
 import static org.lattice.node.api.Lines.with;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.commonmark.ext.gfm.strikethrough.Strikethrough;
-import org.commonmark.ext.gfm.strikethrough.StrikethroughExtension;
 import org.commonmark.node.BlockQuote;
 import org.commonmark.node.Code;
 import org.commonmark.node.Emphasis;
@@ -20,6 +21,7 @@ import org.commonmark.node.HtmlInline;
 import org.commonmark.node.Image;
 import org.commonmark.node.IndentedCodeBlock;
 import org.commonmark.node.Link;
+import org.commonmark.node.LinkReferenceDefinition;
 import org.commonmark.node.ListBlock;
 import org.commonmark.node.Node;
 import org.commonmark.node.OrderedList;
@@ -28,7 +30,6 @@ import org.commonmark.node.SoftLineBreak;
 import org.commonmark.node.StrongEmphasis;
 import org.commonmark.node.Text;
 import org.commonmark.node.ThematicBreak;
-import org.commonmark.parser.Parser;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Span;
 
@@ -36,17 +37,13 @@ import org.lattice.document.Span;
  * Turns CommonMark into a message's lines. What a message cannot show, such as HTML, stays text.
  */
 final class MarkdownText {
-  private static final int MOST_NESTING = 40;
   private static final int MOST_HEADING = 3;
   private static final String MENTION = "mention:";
   private static final Pattern BOX = Pattern.compile("\\[([ xX])] ");
-  private static final Parser PARSER =
-      Parser.builder()
-          .extensions(List.of(StrikethroughExtension.builder().requireTwoTildes(true).build()))
-          .maxOpenBlockParsers(MOST_NESTING)
-          .maxInlineNesting(MOST_NESTING)
-          .build();
+  private static final Pattern LANGUAGE = Pattern.compile("[\\w+#.{}-]*");
 
+  private final MarkdownParser parser = new MarkdownParser();
+  private final Set<String> destinations = new HashSet<>(Set.of("", "#"));
   private final Lines lines;
 
   MarkdownText(Lines lines) {
@@ -60,8 +57,20 @@ final class MarkdownText {
   }
 
   void add(String markdown) {
-    Lines.checkSize(markdown.length());
-    blocks(PARSER.parse(markdown.replaceFirst("^\uFEFF", "")).getFirstChild(), "", 0);
+    Node document = parser.parse(markdown);
+    noteDestinations(document);
+    blocks(document.getFirstChild(), "", 0);
+  }
+
+  private void noteDestinations(Node parent) {
+    for (Node node = parent.getFirstChild(); node != null; node = node.getNext()) {
+      switch (node) {
+        case Link link -> destinations.add(link.getDestination());
+        case Image image -> destinations.add(image.getDestination());
+        default -> {}
+      }
+      noteDestinations(node);
+    }
   }
 
   /** Adds a block and those after it. Their paragraphs become lines of the given kind. */
@@ -76,11 +85,19 @@ final class MarkdownText {
         }
         case BlockQuote _ -> blocks(block.getFirstChild(), "quote", indent);
         case ListBlock list -> items(list, indent);
-        case FencedCodeBlock code -> lines.addLines(code.getLiteral(), marker("code", indent));
+        case FencedCodeBlock code -> {
+          String words = LANGUAGE.matcher(code.getInfo()).matches() ? "" : code.getInfo() + "\n";
+          lines.addLines(words + code.getLiteral(), marker("code", indent));
+        }
         case IndentedCodeBlock code -> lines.addLines(code.getLiteral(), marker("code", indent));
         case HtmlBlock html -> lines.addLines(html.getLiteral(), plain);
         case ThematicBreak _ -> lines.addLines("---", plain);
-        default -> {} // A link's definition.
+        case LinkReferenceDefinition unused
+            when !destinations.contains(unused.getDestination()) -> {
+          String title = unused.getTitle() == null ? "" : " \"" + unused.getTitle() + "\"";
+          lines.addLines("[" + unused.getLabel() + "]: " + unused.getDestination() + title, plain);
+        }
+        default -> {} // A definition that a link uses, or that leads nowhere and is a comment.
       }
     }
   }

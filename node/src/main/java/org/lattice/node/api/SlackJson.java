@@ -16,6 +16,7 @@ final class SlackJson {
       Json.MAPPER
           .reader()
           .with(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+          .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   private SlackJson() {}

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.lattice.document.Span;
 import org.lattice.node.http.HttpException;
 import tools.jackson.databind.JsonNode;
@@ -24,18 +25,23 @@ final class SlackPayload {
   private static final List<String> PARTS =
       List.of("title", "label", "text", "description", "fields", "elements", "rows", "accessory");
 
-  /** Of its other strings, these are for readers. */
-  private static final Set<String> WORDS = Set.of("alt_text", "author_name", "provider_name");
+  /** Of its other strings and numbers, these are not for readers. */
+  private static final Pattern SETTING =
+      Pattern.compile(
+          "type|style|color|align|width|border|source|(.*_)?id|(min|max)_.*|.*icon_url");
 
   private static final Set<String> ADDRESSES =
       Set.of("url", "title_url", "video_url", "image_url", "thumbnail_url");
 
-  /** A control's dialog, settings and repeated options. */
-  private static final Set<String> UNSHOWN =
-      Set.of("confirm", "filter", "dispatch_action_config", "initial_option", "initial_options");
+  /** A control's dialog and settings. */
+  private static final Set<String> UNSHOWN = Set.of("confirm", "filter", "dispatch_action_config");
+
+  /** These repeat some of a control's options, if it lists those. */
+  private static final Set<String> CHOSEN = Set.of("initial_option", "initial_options");
 
   private final Lines lines = new Lines();
   private final SlackText markup = new SlackText(lines);
+  private final MarkdownText markdown = new MarkdownText(lines);
   private final SlackRichText rich = new SlackRichText(lines);
 
   private SlackPayload() {}
@@ -64,20 +70,24 @@ final class SlackPayload {
   }
 
   private void attachment(JsonNode attachment) {
-    markup.add(text(attachment, "pretext"));
+    addPart(attachment, "pretext", text(attachment, "pretext"));
     plain(text(attachment, "author_name"), PLAIN, text(attachment, "author_link"));
+    plain(text(attachment, "author_subname"), PLAIN, "");
     plain(text(attachment, "title"), BOLD, text(attachment, "title_link"));
     boolean bare =
         (text(attachment, "title") + text(attachment, "text")).isBlank()
             && objects(attachment, "fields").isEmpty()
             && objects(attachment, "blocks").isEmpty();
-    markup.add(text(attachment, bare ? "fallback" : "text"));
+    addPart(attachment, "text", text(attachment, "text"));
+    if (bare) {
+      markup.addUnstyled(text(attachment, "fallback"));
+    }
     for (JsonNode field : objects(attachment, "fields")) {
       if (!field.isEmpty() && !field.has("title") && !field.has("value") && !field.has("short")) {
         throw SlackJson.malformed("fields");
       }
-      plain(text(field, "title"), BOLD, "");
-      markup.add(text(field, "value"));
+      plain(text(field, field.has("title") ? "title" : "name"), BOLD, "");
+      addPart(attachment, "fields", text(field, "value"));
     }
     objects(attachment, "blocks").forEach(this::block);
     objects(attachment, "actions").forEach(this::button);
@@ -86,11 +96,20 @@ final class SlackPayload {
     markup.add(text(attachment, "footer"));
   }
 
+  private void addPart(JsonNode attachment, String part, String text) {
+    JsonNode styled = attachment.path("mrkdwn_in");
+    if (styled.isArray() && styled.values().stream().map(SlackJson::text).noneMatch(part::equals)) {
+      markup.addUnstyled(text);
+    } else {
+      markup.add(text);
+    }
+  }
+
   /** Or an element of one, or a text object. */
   private void block(JsonNode block) {
     switch (text(block, "type")) {
       case "mrkdwn" -> markup.add(text(block, "text"));
-      case "markdown" -> new MarkdownText(lines).add(text(block, "text"));
+      case "markdown" -> markdown.add(text(block, "text"));
       case "header" ->
           lines.addLines(SlackText.unescape(words(block, "text")), Map.of("line", "h2"));
       case "image" -> {
@@ -118,13 +137,24 @@ final class SlackPayload {
     names.removeIf(name -> !block.has(name));
     names.addAll(block.propertyNames());
     names.removeAll(UNSHOWN);
+    if (block.has("options") || block.has("option_groups")) {
+      names.removeAll(CHOSEN);
+    }
     for (String name : names) {
-      if (block.path(name).isContainer() || PARTS.contains(name) || WORDS.contains(name)) {
-        block(block.path(name));
-      } else if (ADDRESSES.contains(name)) {
-        link("", text(block, name));
+      JsonNode part = block.path(name);
+      if (part.isValueNode() && ADDRESSES.contains(name)) {
+        link("", text(part));
+      } else if (part.isContainer() || PARTS.contains(name) || isForReaders(block, name)) {
+        block(part);
       }
     }
+  }
+
+  /** Beside a text, a value is for the sender's own use. */
+  private static boolean isForReaders(JsonNode block, String name) {
+    return !block.path(name).isBoolean()
+        && !SETTING.matcher(name).matches()
+        && !(name.equals("value") && block.has("text"));
   }
 
   private void button(JsonNode button) {

@@ -6,13 +6,14 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 
 /** Slack's "mrkdwn", which is not Markdown. Whatever is no markup in it stays text. */
@@ -27,6 +28,12 @@ final class SlackText {
   private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(".,;:!?)]'\"…”’»。、，！？）");
 
   private static final CharMatcher MARKS = CharMatcher.anyOf("*_~");
+  private static final List<String> STYLES = List.of("bold", "italic", "strike");
+  private static final CharMatcher BREAKS = CharMatcher.anyOf("\r\n");
+  private static final char MASK = '\0';
+
+  private static final Pattern LABELLED =
+      Pattern.compile("(?i)<(?:https?://|mailto:)[^<>|\\s]++\\|[^<>]*+>");
 
   /** Code, references and bare addresses. A mark inside one is no style's. */
   private static final Pattern UNIT =
@@ -36,15 +43,20 @@ final class SlackText {
           | <(?<target>!date\\^[^<>|]++ | (?:https?://|mailto:|[@!])[^<>|\\s]++)
             (?:\\|(?<label>[^<>]*+))?>
           | (?<other><[a-z][a-z0-9+.-]*+:[^<>|\\s]++ (?:\\|[^<>]*+)?>)
-          | (?<url>https?://[^\\s<>`]+?) (?=[\\s<>`] | &[lg]t; | \\z)
+          | (?<url>(?<=<)https?://[^\\s<>`|]++
+            | https?://[^\\s<>`]+? (?=[\\s<>`] | &[lg]t; | \\z))
+          | (?<unlinked>://[^\\s<>`]++)
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
-  /** A style ends at the next mark of its kind, so that a line of stray marks takes linear time. */
+  /**
+   * A style ends at the next mark of its kind, so that a line of stray marks takes linear time. A
+   * path's wildcard opens none.
+   */
   private static final Pattern STYLE =
       Pattern.compile(
           """
-          (?<![\\p{L}\\p{N}*]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s[*_~]{0,2})
+          (?<![\\p{L}\\p{N}*]) (?!(?<=/)\\*[/.]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s[*_~]{0,2})
             \\* (?![\\p{L}\\p{N}*])
           | (?<![\\p{L}\\p{N}_]) _ (?<italic>[^_\\s][^_]*+) (?<!\\s[*_~]{0,2})
             _ (?![\\p{L}\\p{N}_])
@@ -80,8 +92,25 @@ final class SlackText {
     }
   }
 
+  /** Only links and mentions count in it. */
+  void addUnstyled(String text) {
+    for (String line : linesOf(text)) {
+      lines.start(Map.of());
+      units(line, Map.of(), /* withCode= */ false);
+    }
+  }
+
+  /** A link stays on one line. */
+  private static List<String> linesOf(String text) {
+    return LABELLED
+        .matcher(text.isBlank() ? "" : trimmed(text))
+        .replaceAll(link -> Matcher.quoteReplacement(BREAKS.collapseFrom(link.group(), ' ')))
+        .lines()
+        .toList();
+  }
+
   private void prose(String text) {
-    for (String line : text.isBlank() ? List.<String>of() : trimmed(text).lines().toList()) {
+    for (String line : linesOf(text)) {
       Matcher quote = QUOTE.matcher(line);
       boolean quoted = quote.lookingAt();
       lines.start(quoted ? Map.of("line", "quote") : Map.of());
@@ -90,36 +119,48 @@ final class SlackText {
   }
 
   private void inline(String text, Map<String, String> style) {
-    BitSet inUnit = new BitSet();
     char[] masked = text.toCharArray();
+    char[] withTails = text.toCharArray();
     for (Matcher unit = UNIT.matcher(text); unit.find(); ) {
-      inUnit.set(unit.start(), unit.end());
-      // The marks at the end of a bare address may close a style, though they open none.
+      Arrays.fill(masked, unit.start(), unit.end(), MASK);
       String whole =
-          unit.group("url") == null
+          unit.group("url") == null && unit.group("unlinked") == null
               ? unit.group()
               : MARKS.or(PUNCTUATION).trimTrailingFrom(unit.group());
-      Arrays.fill(masked, unit.start(), unit.start() + whole.length(), '.');
+      Arrays.fill(withTails, unit.start(), unit.start() + whole.length(), MASK);
     }
-    Matcher found = STYLE.matcher(new String(masked));
+    // The marks at the end of a bare address open no style, and close one only if nothing else
+    // does.
+    List<Matcher> readings =
+        Stream.of(masked, withTails)
+            .map(one -> STYLE.matcher(new String(one)).useTransparentBounds(true))
+            .toList();
     int at = 0;
-    for (int from = 0; found.find(from); from = Math.max(at, found.start() + 1)) {
-      for (String name : List.of("bold", "italic", "strike")) {
-        if (found.start(name) >= 0 && !inUnit.get(found.start())) {
-          units(text.substring(at, found.start()), style);
+    for (int from = 0; from < masked.length; from = Math.max(at, from + 1)) {
+      Matcher found = MARKS.matches(masked[from]) ? styleAt(readings, from, masked.length) : null;
+      for (String name : STYLES) {
+        if (found != null && found.start(name) >= 0) {
+          units(text.substring(at, from), style, /* withCode= */ true);
           inline(text.substring(found.start(name), found.end(name)), with(style, name, "1"));
           at = found.end();
         }
       }
     }
-    units(text.substring(at), style);
+    units(text.substring(at), style, /* withCode= */ true);
   }
 
-  private void units(String text, Map<String, String> style) {
+  private static @Nullable Matcher styleAt(List<Matcher> readings, int from, int end) {
+    return readings.stream()
+        .filter(one -> one.region(from, end).lookingAt())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void units(String text, Map<String, String> style, boolean withCode) {
     int at = 0;
     for (Matcher found = UNIT.matcher(text); found.find(); at = found.end()) {
       lines.add(unescape(text.substring(at, found.start())), style);
-      if (found.group("code") != null) {
+      if (withCode && found.group("code") != null) {
         lines.add(unescape(found.group("code")), with(style, "code", "1"));
       } else if (found.group("url") != null) {
         bareAddress(unescape(found.group()), style);
@@ -127,7 +168,7 @@ final class SlackText {
         String label = Strings.nullToEmpty(found.group("label"));
         reference(unescape(found.group("target")), unescape(label), style);
       } else {
-        lines.add(unescape(found.group("other")), style);
+        lines.add(unescape(found.group()), style);
       }
     }
     lines.add(unescape(text.substring(at)), style);
@@ -169,6 +210,6 @@ final class SlackText {
   }
 
   private static String trimmed(String text) {
-    return CharMatcher.anyOf("\r\n").trimFrom(text);
+    return BREAKS.trimFrom(text);
   }
 }

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attributes;
@@ -30,6 +30,7 @@ import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
+import org.lattice.node.api.Readings.Read;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
@@ -126,11 +127,14 @@ final class WriteCalls {
           .create(conversation, ops)
           .thenApply(outcome -> answer(201, conversation, null, outcome));
     }
-    return spans(call, body)
-        .thenCompose(
+    return writeText(
+            call,
+            conversation,
+            spans(call, body),
             spans -> {
-              ops.addAll(Change.post(write.messageId(), 0, spans));
-              return write.create(conversation, ops);
+              List<Op> all = new ArrayList<>(ops);
+              all.addAll(Change.post(write.messageId(), 0, spans));
+              return write.create(conversation, all);
             })
         .thenApply(outcome -> answer(201, conversation, write.messageId(), outcome));
   }
@@ -217,8 +221,8 @@ final class WriteCalls {
     String conversation = call.conversation();
     Write write = write(call);
     long parent = requireNonNullElse(body.parent(), 0L);
-    return spans(call, body)
-        .thenCompose(spans -> write.post(conversation, parent, spans))
+    return writeText(
+            call, conversation, spans(call, body), spans -> write.post(conversation, parent, spans))
         .thenApply(posted -> answer(201, conversation, posted.message(), posted.outcome()));
   }
 
@@ -226,8 +230,11 @@ final class WriteCalls {
   static CompletableFuture<Response> hook(Call call) {
     String conversation = call.conversation();
     Write write = write(call);
-    return parse(call, () -> SlackPayload.parse(call.request().text()))
-        .thenCompose(spans -> write.post(conversation, 0, spans))
+    return writeText(
+            call,
+            conversation,
+            parse(call, Readings.ofHook(call.request()::text)),
+            spans -> write.post(conversation, 0, spans))
         .thenApply(Write.Posted::outcome)
         .thenApply(
             outcome ->
@@ -246,9 +253,11 @@ final class WriteCalls {
       List<VisibleEdit> edits = body.edits().stream().map(WriteCalls::visible).toList();
       return apply(call, message, new Change.Edit(body.version(), message, edits));
     }
-    return spans(call, body)
-        .thenCompose(
-            spans -> apply(call, message, new Change.Replace(body.version(), message, spans)));
+    return writeText(
+        call,
+        call.conversation(),
+        spans(call, body),
+        spans -> apply(call, message, new Change.Replace(body.version(), message, spans)));
   }
 
   static CompletableFuture<Response> delete(Call call) {
@@ -329,29 +338,41 @@ final class WriteCalls {
         .toList();
   }
 
-  private static CompletableFuture<List<Span>> spans(Call call, Content content) {
+  private static <T> CompletableFuture<T> writeText(
+      Call call,
+      String conversation,
+      CompletableFuture<Read> text,
+      Function<List<Span>, CompletableFuture<T>> write) {
+    return text.thenCompose(read -> read.write(() -> write(call).isKeyTaken(conversation), write));
+  }
+
+  private static CompletableFuture<Read> spans(Call call, Content content) {
     if (content.forms() != 1) {
       throw HttpException.badRequest("Give either text or spans, or else markdown.");
     }
     String markdown = content.markdown();
     String text = content.text();
     if (markdown != null) {
-      return parse(call, () -> MarkdownText.parse(markdown));
+      return parse(call, Readings.ofMarkdown(markdown));
     }
     if (text != null) {
-      return CompletableFuture.completedFuture(List.of(new Span(text, Attributes.NONE)));
+      return CompletableFuture.completedFuture(Read.of(List.of(new Span(text, Attributes.NONE))));
     }
     return CompletableFuture.completedFuture(
-        requireNonNull(content.spans()).stream()
-            .map(span -> new Span(span.text(), attributes(span.attributes())))
-            .toList());
+        Read.of(
+            requireNonNull(content.spans()).stream()
+                .map(span -> new Span(span.text(), attributes(span.attributes())))
+                .toList()));
   }
 
-  /** Odd Markdown takes time by the square of its length, and no read or alert may wait for it. */
-  private static CompletableFuture<List<Span>> parse(Call call, Callable<List<Span>> parsing) {
+  /** No read or alert may wait for a long text. */
+  private static CompletableFuture<Read> parse(Call call, Readings readings) {
     boolean isShort = call.request().bodyBytes() <= SHORT_MARKUP_BYTES;
     Worker worker = isShort ? call.server().renderer() : call.server().parser();
-    return worker.runFor(call.address(), parsing);
+    boolean hasKey = call.request().header(KEY_HEADER) != null;
+    return call.domain()
+        .call(services -> CompletableFuture.completedFuture(services.ledger().format()))
+        .thenCompose(format -> worker.runFor(call.address(), () -> readings.read(hasKey, format)));
   }
 
   private static VisibleEdit visible(Edit edit) {

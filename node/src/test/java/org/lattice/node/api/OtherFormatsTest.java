@@ -182,12 +182,12 @@ class OtherFormatsTest {
 
   @Test
   void aPictureInALinkKeepsBothAddresses() {
-    assertThat(markdown("[![failed](/badge)](/run)"))
-        .isEqualTo("{link=/run|failed} ({link=/badge|/badge})");
-    assertThat(slack("{'blocks':[{'type':'markdown','text':'[![](/badge)](/run)'}]}"))
-        .isEqualTo("{link=/run|/run} ({link=/badge|/badge})");
-    assertThat(markdown("[\n](/run)[](mention:bob@b.test)"))
-        .isEqualTo("{link=/run|/run}¶{mention=bob@b.test|@bob@b.test}");
+    assertThat(markdown("[![failed](https:badge)](https:run)"))
+        .isEqualTo("{link=https:run|failed} ({link=https:badge|https:badge})");
+    assertThat(slack("{'blocks':[{'type':'markdown','text':'[![](https:badge)](https:run)'}]}"))
+        .isEqualTo("{link=https:run|https:run} ({link=https:badge|https:badge})");
+    assertThat(markdown("[\n](https:run)[](mention:bob@b.test)"))
+        .isEqualTo("{link=https:run|https:run}¶{mention=bob@b.test|@bob@b.test}");
   }
 
   @Test
@@ -231,6 +231,82 @@ class OtherFormatsTest {
         .hasMessageContaining("attachments");
     assertThatThrownBy(() -> slack("{'text':'a','attachments':[{'fields':{'Host':'db1'}}]}"))
         .hasMessageContaining("fields");
+  }
+
+  @Test
+  void markdownThatWouldTakeSecondsToParseIsRefused() {
+    assertThatThrownBy(() -> markdown("**_\\".repeat(4000)))
+        .hasMessageContaining("nested or unpaired");
+    assertThat(markdown("**a** _b_ c_d 2*3 *.log\n".repeat(4000))).contains("{bold=1|a}");
+    for (String close : List.of("]", "](\n", "]()", "<a b=\"]")) {
+      assertThatThrownBy(() -> markdown("![".repeat(4000) + close.repeat(4000)))
+          .hasMessageContaining("nested or unpaired");
+    }
+    String deep = "![".repeat(700) + "]".repeat(700);
+    assertThat(markdown(deep)).isEqualTo(deep);
+    String block = "{'type':'markdown','text':'%s'},".formatted(deep);
+    assertThatThrownBy(() -> slack("{'blocks':[%s{}]}".formatted(block.repeat(100))))
+        .hasMessageContaining("nested or unpaired");
+    String log = "\033[31m[ERROR] [[1, 2], [3]]".repeat(8000);
+    assertThat(markdown(log)).isEqualTo(log);
+  }
+
+  @Test
+  void markdownHidesNoWordsInAFenceALinkOrADefinition() {
+    assertThat(markdown("```ERROR: disk full\nexit\n```"))
+        .isEqualTo("{first=1, line=code|¶}ERROR: disk full{line=code|¶}exit");
+    assertThat(
+            List.of(
+                markdown("[console](ssh://db1)"),
+                slack("{'attachments':{'author_name':'console','author_link':'ssh://db1'}}")))
+        .containsOnly("{link=ssh://db1|console} (ssh://db1)");
+    assertThat(markdown("<ssh://db1>")).isEqualTo("{link=ssh://db1|ssh://db1}");
+    assertThat(markdown("5 h[^1]\n\n[^1]: Estimated")).endsWith("^1} (Estimated)");
+    assertThat(markdown("[ERROR]: timeout \"db1\"\n\n[//]: # (hidden)\n[a]: https:a\n\n[a]"))
+        .isEqualTo("[ERROR]: timeout \"db1\"¶{link=https:a|a}");
+  }
+
+  @Test
+  void aPathOrAnAddressKeepsItsMarks() {
+    for (String text : List.of("/log/*/app/*", "/log/*.gz or /tmp/*", "s3://b/_a_/*x*")) {
+      assertThat(markup(text)).isEqualTo(text);
+    }
+    for (String mark : List.of("*", "_", "~")) {
+      for (String url : List.of("https://a.test/?v=a" + mark, "https://a.test/(q:" + mark + ")")) {
+        assertThat(markup(mark + "See " + url + " now" + mark))
+            .contains("|" + url + "}")
+            .endsWith("=1| now}");
+      }
+    }
+    assertThat(markup("*s3://b* *up*/*down*"))
+        .isEqualTo("{bold=1|s3://b} {bold=1|up}/{bold=1|down}");
+    assertThat(markup("<https://a.test|a<b>"))
+        .isEqualTo("<{link=https://a.test|https://a.test}|a<b>");
+    assertThat(markup("<https://a.test|Fix\r\nit>")).isEqualTo("{link=https://a.test|Fix it}");
+  }
+
+  @Test
+  void anAttachmentsPlainPartsHaveLinksButNoStyles() {
+    assertThat(
+            slack(
+                """
+                {'attachments':[{'fallback':'*a*'},{'mrkdwn_in':['text'],'pretext':'_b_','text':'*c*',
+                  'fields':[{'name':'Host','value':'*d* `e` <https://a.test|f>'}]}]}"""))
+        .isEqualTo("*a*¶_b_¶{bold=1|c}¶{bold=1|Host}¶*d* `e` {link=https://a.test|f}");
+  }
+
+  @Test
+  void numbersAndChosenValuesArrive() {
+    assertThat(
+            slack(
+                """
+                {'blocks':[{'type':'table','rows':[[{'type':'raw_number','value':42}]]},
+                  {'type':'task_card','task_id':'t','status':'error','expand':true},
+                  {'type':'actions','elements':[{'type':'datepicker','initial_date':'2027-01-09'},
+                    {'type':'external_select','initial_option':{'text':'Bob'}},
+                    {'type':'static_select','initial_option':{'text':'Cy'},'options':[{'text':'Cy'}]}]}]}"""))
+        .isEqualTo("42¶error¶2027-01-09¶Bob¶Cy");
+    assertThatThrownBy(() -> slack("{'text':'a','text':'b'}")).hasMessageContaining("Duplicate");
   }
 
   private static String part(String name, String value) {
