@@ -264,7 +264,7 @@ final class Borrowing {
 
   /** The note makes every later leader ask the host about it. */
   private void log(Segment segment) {
-    long recency = fetching.time().recency(host, segment.outline().timeMillis());
+    long recency = fetching.time().estimate(host, segment.outline().timeMillis());
     Command.Builder append =
         Appends.command(term.ledger().domain(), segment, true, recency).toBuilder();
     append.getAppendBuilder().setBorrowed(true);

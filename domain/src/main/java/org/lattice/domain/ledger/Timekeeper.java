@@ -118,12 +118,14 @@ public final class Timekeeper {
 
   /** Of a host's entry, on any thread. Call {@link #reserve} between this and logging it. */
   public long recency(String host, long timeMillis) {
-    long now = now();
     // Our own entries come this way after a restore.
-    Long offset = host.equals(domain) ? Long.valueOf(now - loop.wallMillis()) : offsets.get(host);
-    if (offset == null) {
-      return now;
-    }
+    return host.equals(domain) || offsets.containsKey(host) ? estimate(host, timeMillis) : now();
+  }
+
+  /** As {@link #recency}, but a host that has not been heard is taken to have our clock. */
+  public long estimate(String host, long timeMillis) {
+    long now = now();
+    long offset = offsets.getOrDefault(host, now - loop.wallMillis());
     long recency = timeMillis + offset;
     List<Long> skips = starts;
     for (int i = skips.size() - 1; i >= 0 && recency < skips.get(i); i--) {
