@@ -16,7 +16,7 @@ These were compared by reasoning.
 | **Bar it as the invitation is applied, and then leave** (chosen) | `Access.isBarred` already guards reads and lists, so it is never seen. The departure is an ordinary delta, which any release takes. |
 
 Only being added counts. Otherwise someone who is blocked could put a person out of a shared conversation by changing their role.
-A guest who was made the last owner cannot leave, so that conversation just stays barred.
+For a guest who was made the last owner, the server [names an heir](bugs/93.7-blocked-inviter-kept-the-last-owner.md).
 
 A block has a time, which is compared with the log entry's. Rows may be ahead of the log after a crash, and a node would otherwise bar, alone, an invitation that came just before the block.
 So a block that is made through a node with a fast clock begins that much later.

@@ -15,3 +15,5 @@
 **Test.** Five new cases in `BlockedInvitationsTest`, of which four failed before, and `restore_shows_a_blocked_persons_conversation.py`.
 
 **Cost.** A restore logs one row for each block. In the table's last row, an invitation from the outage is shown, and a last owner who had lifted the block and never wrote must be added again. Nothing that is left tells those from their opposites, as in [U12](U12-restore-without-old-data.md).
+
+[93.7](93.7-blocked-inviter-kept-the-last-owner.md) later ended the exception for a last owner.

@@ -1,8 +1,8 @@
 """A restore shows conversations of a blocked person, although the block was never lifted.
 
 Bea, of beta, blocks Mal, of alpha, and Max, of beta, before the backup. Then each makes her the
-only owner of a conversation. Her server cannot leave for a last owner, so it hides them. Then beta
-is restored, with its old data at hand.
+only owner of a conversation. Her server hides them. Then beta is restored, with its old data at
+hand.
 
 Right: they stay hidden. Wrong: they are in her inbox, and she can read them.
 

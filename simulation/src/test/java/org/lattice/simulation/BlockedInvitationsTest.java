@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,8 @@ import org.lattice.protocol.proto.ClientProto.ClientMessage;
 class BlockedInvitationsTest extends CallStory {
   private static final String SPAM = "a.test/spam";
   private static final Op INVITATION = new Op.SetParticipant(BOB, Role.READER);
+  private static final List<Op> FOISTING =
+      List.of(new Op.SetParticipant(BOB, Role.OWNER), new Op.SetParticipant(ANN, Role.EDITOR));
 
   @Test
   void aBlockHoldsAtOnceWhateverClockDatedIt() {
@@ -59,6 +63,33 @@ class BlockedInvitationsTest extends CallStory {
     assertThat(bobReads()).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asTheLastOwnerHeHandsItOnAndIsToldNothing(boolean heirLeaves) {
+    block(0);
+    RawClient bob = new RawClient(federation, BOB, nodeOf(BOB));
+    bob.request(ClientMessage.newBuilder().setWatchInbox(true));
+    setRelay(200, 100);
+    invite();
+    assertThat(answer(write(ANN, "foist").apply(SPAM, new Change.Plain(FOISTING)))).isEqualTo("ok");
+    if (heirLeaves) {
+      federation.await("he is handing it on", this::isHandingOn);
+      var leave = new Change.Plain(List.of(new Op.RemoveParticipant(ANN)));
+      assertThat(answer(write(ANN, "leave").apply(SPAM, leave))).isEqualTo("ok");
+    }
+
+    federation.await("he has left", () -> copy().version() > 0 && copy().locals().isEmpty());
+    save(new Op.SetAttribute("title", "News"));
+    federation.await("he has news", () -> bob.received(_ -> true).toString().contains(PAD));
+
+    Map<String, Role> roles =
+        await(reads(ALICE).document(SPAM, it -> Map.copyOf(it.participants())));
+    assertThat(roles)
+        .isEqualTo(
+            heirLeaves ? Map.of(ALICE, Role.OWNER) : Map.of(ANN, Role.OWNER, ALICE, Role.EDITOR));
+    assertThat(bob.received(_ -> true).toString()).doesNotContain(SPAM);
+  }
+
   @Test
   void aBlockThatARestoreBringsBackStopsOnlyNewInvitations() {
     block(0);
@@ -84,9 +115,7 @@ class BlockedInvitationsTest extends CallStory {
     if (lifted) {
       var _ = federation.domain(B).call(domain -> new BlockList(domain, BOB).remove(ANN));
     }
-    List<Op> foisting =
-        List.of(new Op.SetParticipant(BOB, Role.OWNER), new Op.SetParticipant(ANN, Role.EDITOR));
-    assertThat(answer(write(ANN, "spam").create(SPAM, foisting))).isEqualTo("ok");
+    assertThat(answer(write(ANN, "spam").create(SPAM, FOISTING))).isEqualTo("ok");
     federation.runFor(ofSeconds(5));
     assertThat(bobReads()).isEqualTo(read);
 
@@ -97,7 +126,7 @@ class BlockedInvitationsTest extends CallStory {
     }
     federation.runFor(ofSeconds(30));
 
-    assertThat(copy().locals()).containsExactly(BOB);
+    assertThat(copy().locals()).isEqualTo(lifted ? Set.of(BOB) : Set.of());
     assertThat(bobReads()).isEqualTo(read);
   }
 
@@ -128,6 +157,13 @@ class BlockedInvitationsTest extends CallStory {
   private void invite() {
     List<Op> people = List.of(INVITATION, new Op.SetParticipant(ALICE, Role.EDITOR));
     assertThat(answer(write(ANN, "spam").create(SPAM, people))).isEqualTo("ok");
+  }
+
+  private boolean isHandingOn() {
+    var outbox = copy().outbox();
+    return outbox.writers().stream()
+        .flatMap(writer -> outbox.after(writer, 0).stream())
+        .anyMatch(delta -> delta.ops().size() > 1);
   }
 
   private String bobReads() {

@@ -1,17 +1,14 @@
 package org.lattice.domain.inbox;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
-import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.ledger.Ledger;
 
 /**
@@ -41,50 +38,34 @@ public final class Dismissals {
     }
     Delta first =
         document.lastNumber(writer) > 0
-            ? deltaAt(document.lastVersion(writer))
+            ? Departures.deltaAt(ledger, copy, document.lastVersion(writer))
             : copy.outbox().find(writer, 1);
     if (first != null) {
-      return isDismissal(first) ? first.ops() : ops;
+      return Departures.is(first) ? first.ops() : ops;
     }
-    List<String> others =
-        document.participants().keySet().stream()
-            .filter(other -> !other.equals(address) && !document.absent().containsKey(other))
-            .filter(other -> copy.outbox().removersOf(other).isEmpty())
-            .toList();
-    if (document.role(address) != Role.OWNER || others.isEmpty() || hasWritten(address)) {
-      return ops;
-    }
-    String creator = deltaAt(1).writer().author();
-    String heir =
-        Collections.max(
-            others,
-            Comparator.comparing((String other) -> requireNonNull(document.role(other)))
-                .thenComparing(creator::equals));
-    return document.role(heir) == Role.OWNER
-        ? ops
-        : List.of(new Op.SetParticipant(heir, Role.OWNER), leave);
+    return Optional.ofNullable(ledger.refusals().refusedHeir(copy, writer))
+        .or(() -> heirOf(address))
+        .map(heir -> List.of(new Op.SetParticipant(heir, Role.OWNER), leave))
+        .orElse(ops);
+  }
+
+  /** Whether a dismissal would name no heir now, but would once the account is the last owner. */
+  public boolean mayLackHeir(String address) {
+    return !hasWritten(address) && heirOf(address).isEmpty();
   }
 
   /** Whether the account has done more in it than dismiss invitations. */
   boolean hasWritten(String address) {
     return !document.lastVersionsOf(address, MOST_IN_A_ROW).stream()
-        .map(this::deltaAt)
-        .allMatch(Dismissals::isDismissal);
+        .map(version -> Departures.deltaAt(ledger, copy, version))
+        .allMatch(Departures::is);
   }
 
-  private static boolean isDismissal(Delta delta) {
-    List<Op> ops = delta.ops().stream().filter(op -> !op.equals(RoleChangeMark.OP)).toList();
-    return delta.number() == 1
-        && !ops.isEmpty()
-        && ops.getLast().equals(new Op.RemoveParticipant(delta.writer().author()))
-        && (ops.size() == 1
-            || (ops.size() == 2
-                && ops.getFirst() instanceof Op.SetParticipant set
-                && set.role() == Role.OWNER));
-  }
-
-  private Delta deltaAt(long version) {
-    var segment = ledger.histories().after(copy, version - 1);
-    return segment.versionsAfter(version - 1).getFirst().entry().delta();
+  private Optional<String> heirOf(String address) {
+    return document.role(address) != Role.OWNER || hasWritten(address)
+        ? Optional.empty()
+        : Departures.heirs(ledger, document, address)
+            .findFirst()
+            .filter(heir -> document.role(heir) != Role.OWNER);
   }
 }

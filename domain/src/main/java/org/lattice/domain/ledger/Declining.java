@@ -1,20 +1,26 @@
 package org.lattice.domain.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 
 /**
  * The departure that a server makes for an account which someone blocked has added. Its base is
- * that invitation, and its writer's id comes from the base's hash. So every try, by any leader, is
- * the same delta, and a host can tell it from one that the user made.
+ * that invitation, and its writer's id comes from the base's hash and any heir. So every try, by
+ * any leader, is the same delta, and a host can tell it from one that the user made.
  */
 public final class Declining {
   /** Bounds what one delta makes a host read. */
@@ -22,17 +28,19 @@ public final class Declining {
 
   private Declining() {}
 
-  public static Delta of(String address, long version, ByteString hash) {
-    List<Op> ops = List.of(new Op.RemoveParticipant(address));
-    return Delta.of(new WriterId(address, writer(hash)), 1, version, hash, ByteString.EMPTY, ops);
+  public static Delta of(String address, long version, ByteString hash, @Nullable String heir) {
+    Op leave = new Op.RemoveParticipant(address);
+    List<Op> ops =
+        heir == null
+            ? List.of(leave)
+            : List.of(RoleChangeMark.OP, new Op.SetParticipant(heir, Role.OWNER), leave);
+    return Delta.of(
+        new WriterId(address, writer(hash, heir)), 1, version, hash, ByteString.EMPTY, ops);
   }
 
   public static boolean is(Delta delta) {
-    return delta.number() == 1
-        && delta.ops().size() == 1
-        && delta.ops().getFirst() instanceof Op.RemoveParticipant(String address)
-        && address.equals(delta.writer().author())
-        && delta.writer().id() == writer(delta.baseHash());
+    return Departures.is(delta)
+        && delta.writer().id() == writer(delta.baseHash(), Departures.heirOf(delta));
   }
 
   /** At the host. {@code ordered} are the versions that the copy has yet to be given. */
@@ -63,7 +71,8 @@ public final class Declining {
     }
   }
 
-  private static long writer(ByteString hash) {
-    return Math.max(1, hash.asReadOnlyByteBuffer().getLong() & Limits.MAX_INTEGER);
+  private static long writer(ByteString hash, @Nullable String heir) {
+    long ofHeir = heir == null ? 0 : Hashing.sha256().hashString(heir, UTF_8).asLong();
+    return Math.max(1, (hash.asReadOnlyByteBuffer().getLong() ^ ofHeir) & Limits.MAX_INTEGER);
   }
 }

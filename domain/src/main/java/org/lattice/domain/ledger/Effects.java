@@ -56,6 +56,9 @@ final class Effects {
     } else {
       ledger.refusals().keepFirst(copy, delta, refusal.getReason(), timeMillis);
     }
+    if (format >= 5) {
+      ledger.refusals().keepHeir(copy, delta);
+    }
   }
 
   void noteRecency(long recency) {

@@ -127,7 +127,10 @@ public enum Keys {
   REPLY('q', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer: Refusal. */
   REFUSAL('r', Owner.CONVERSATION),
-  /** Conversation, author, writer, number: the link of the first such delta to be refused. */
+  /**
+   * Conversation, author, writer, number: the link of the first such delta to be refused. With a 0
+   * after that: the heir that it named.
+   */
   REFUSED_LINK('F', Owner.CONVERSATION),
   /** Conversation, author, writer: the Denial of an HTTP write. */
   DENIAL('N', Owner.CONVERSATION),

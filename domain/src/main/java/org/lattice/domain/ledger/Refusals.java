@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,12 @@ public final class Refusals {
     return kept.isEmpty() ? null : Stored.delta(kept).link();
   }
 
+  /** Whom the writer's refused departure would have made owner. No later copy can tell. */
+  public @Nullable String refusedHeir(ConversationCopy copy, WriterId writer) {
+    byte[] row = copy.hasRefusals ? store.get(heirKey(copy, writer)) : null;
+    return row == null ? null : new String(row, UTF_8);
+  }
+
   /**
    * Whether all these deltas were refused here, and lack a row or outline only for lack of text.
    */
@@ -129,6 +137,14 @@ public final class Refusals {
     store.write(new Store.Batch().put(linkKey(copy, delta), first.toByteArray()));
   }
 
+  /** After {@link #keepFirst}. */
+  void keepHeir(ConversationCopy copy, Delta delta) {
+    String heir = Departures.heirOf(delta);
+    if (heir != null && delta.link().equals(refusedLink(copy, delta))) {
+      store.write(new Store.Batch().put(heirKey(copy, delta.writer()), heir.getBytes(UTF_8)));
+    }
+  }
+
   void keepText(ConversationCopy copy, Delta delta, String reason, long timeMillis) {
     if (TypedText.isChangedBy(delta)) {
       keep(copy, delta, reason, timeMillis);
@@ -149,6 +165,10 @@ public final class Refusals {
 
   private static byte[] keptKey(ConversationCopy copy, Delta delta) {
     return Keys.KEPT.of(delta.writer().author(), copy.id(), delta.writer().id(), delta.number());
+  }
+
+  private static byte[] heirKey(ConversationCopy copy, WriterId writer) {
+    return Keys.REFUSED_LINK.of(copy.id(), writer, 1L, 0L);
   }
 
   private static byte[] linkKey(ConversationCopy copy, Delta delta) {

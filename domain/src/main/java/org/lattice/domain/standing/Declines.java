@@ -1,25 +1,31 @@
 package org.lattice.domain.standing;
 
-import java.util.Collections;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Declining;
+import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal.Block.Fate;
-import org.lattice.protocol.Version;
 
 /**
  * Leaves, for one of this domain's accounts, a conversation to which someone blocked has added it.
  */
 record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) {
+  /** Bounds what a host that refuses them all can cost. */
+  private static final int MOST_HEIRS_TRIED = 3;
+
   /** Returns whether more is to be done. The conversation's document is checked. */
   boolean step(ConversationCopy copy, String address, Consumer<Delta> submit) {
     long version = Blocks.declinedAt(ledger.store(), copy.id(), address);
@@ -27,11 +33,20 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
       return false;
     }
     Conversation document = ledger.documents().of(copy);
-    Delta departure = Declining.of(address, version, ledger.histories().hashAt(copy, version));
-    if (Reviews.isTaken(ledger, copy, departure.writer())) {
+    ByteString hash = ledger.histories().hashAt(copy, version);
+    Delta plain = Declining.of(address, version, hash, null);
+    var refusal = ledger.refusals().of(copy, plain.writer());
+    if (refusal != null && !refusal.getCode().equals(Refusal.LAST_OWNER)) {
       return false;
     }
-    if (document.lastVersionsOf(address, 1).stream().anyMatch(own -> own > version)) {
+    long own = document.lastVersionsOf(address, 1).stream().findFirst().orElse(0);
+    if (own > version && Declining.is(Departures.deltaAt(ledger, copy, own))) {
+      return false;
+    }
+    if (Access.isLeaving(copy, address)) {
+      return true; // The host may yet refuse it.
+    }
+    if (own > version) {
       // They went on to write in it, so a restore has brought back a block that they had lifted.
       admit(copy, address);
       return true;
@@ -40,30 +55,32 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
       if (EndedRoles.areBeingLogged(ledger) || (copy.hosted() && ledger.isRecovering())) {
         return true;
       }
-      if (!wasBlocked(copy, document, address, version)) {
+      if (!wasBlocked(copy, address, version)) {
         admit(copy, address);
         return true;
       }
     }
-    if (copy.hosted() || current.isCurrent(copy, address)) {
-      submit.accept(departure);
+    if (!copy.hosted() && !current.isCurrent(copy, address)) {
+      return true;
     }
-    return true;
+    Optional<Delta> departure =
+        refusal == null
+            ? Optional.of(plain)
+            : Departures.heirs(ledger, document, address)
+                .filter(_ -> document.role(address) == Role.OWNER)
+                .limit(MOST_HEIRS_TRIED)
+                .map(heir -> Declining.of(address, version, hash, heir))
+                .filter(delta -> !Reviews.isTaken(ledger, copy, delta.writer()))
+                .findFirst();
+    departure.ifPresent(submit);
+    return departure.isPresent();
   }
 
-  /**
-   * Where no old data says, the history does: a block would have taken out any but a last owner.
-   */
-  private boolean wasBlocked(
-      ConversationCopy copy, Conversation document, String address, long version) {
-    Version invitation =
-        ledger.histories().after(copy, version - 1).versionsAfter(version - 1).getFirst();
-    boolean isLastOwner =
-        document.role(address) == Role.OWNER
-            && Collections.frequency(document.participants().values(), Role.OWNER) == 1;
-    return Blocks.against(ledger.store(), address, invitation.writer().author())
-        .map(row -> Blocks.fate(row, ledger.appliedIndex()))
-        .anyMatch(fate -> fate == Fate.STOOD || (fate == Fate.UNKNOWN && isLastOwner));
+  /** Where no old data says, the history does: a block would have taken the account out. */
+  private boolean wasBlocked(ConversationCopy copy, String address, long version) {
+    String inviter = Departures.deltaAt(ledger, copy, version).writer().author();
+    return Blocks.against(ledger.store(), address, inviter)
+        .anyMatch(row -> Blocks.fate(row, ledger.appliedIndex()) == Fate.STOOD);
   }
 
   private void admit(ConversationCopy copy, String address) {

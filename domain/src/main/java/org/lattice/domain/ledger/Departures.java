@@ -1,0 +1,61 @@
+package org.lattice.domain.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
+
+/**
+ * Deltas by which a new writer only leaves. The last owner cannot go, so theirs first makes an
+ * <i>heir</i> owner.
+ */
+public final class Departures {
+  private Departures() {}
+
+  public static boolean is(Delta delta) {
+    return endsByLeaving(delta) && (delta.ops().size() == 1 || heirOf(delta) != null);
+  }
+
+  /** Null unless the delta is a departure with one. */
+  static @Nullable String heirOf(Delta delta) {
+    List<Op> ops = delta.ops().stream().filter(op -> !op.equals(RoleChangeMark.OP)).toList();
+    return endsByLeaving(delta)
+            && ops.size() == 2
+            && ops.getFirst() instanceof Op.SetParticipant(String heir, Role role)
+            && role == Role.OWNER
+        ? heir
+        : null;
+  }
+
+  /** Those who could take over from an owner: the highest role first, and in it the creator. */
+  public static Stream<String> heirs(Ledger ledger, Conversation document, String owner) {
+    ConversationCopy copy = ledger.conversation(document.id());
+    String creator = deltaAt(ledger, copy, 1).writer().author();
+    return document.participants().keySet().stream()
+        .filter(other -> !other.equals(owner) && !document.absent().containsKey(other))
+        .sorted(
+            Comparator.comparing((String other) -> requireNonNull(document.role(other)))
+                .thenComparing(creator::equals)
+                .reversed())
+        .filter(other -> copy.outbox().removersOf(other).isEmpty());
+  }
+
+  public static Delta deltaAt(Ledger ledger, ConversationCopy copy, long version) {
+    var segment = ledger.histories().after(copy, version - 1);
+    return segment.versionsAfter(version - 1).getFirst().entry().delta();
+  }
+
+  private static boolean endsByLeaving(Delta delta) {
+    return delta.number() == 1
+        && !delta.ops().isEmpty()
+        && delta.ops().getLast() instanceof Op.RemoveParticipant(String address)
+        && address.equals(delta.writer().author());
+  }
+}
