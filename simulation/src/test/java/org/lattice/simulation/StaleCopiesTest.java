@@ -4,10 +4,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Role;
@@ -23,8 +26,7 @@ class StaleCopiesTest extends CallStory {
 
   @Test
   void aDismissalMakesNoOwnerOfSomeoneRemoved() {
-    save(new Op.SetParticipant(BOB, Role.OWNER));
-    save(new Op.SetParticipant(ALICE, Role.EDITOR));
+    handToBob();
     Op leave = new Op.RemoveParticipant(BOB);
 
     assertThat(crossingRemovalOf(ALICE, PAD, leave)).isEqualTo("removed");
@@ -35,9 +37,47 @@ class StaleCopiesTest extends CallStory {
   }
 
   @Test
+  void theRepeatOfARefusedDismissalIsKnownThoughItsHeirHasGone() {
+    handToBob();
+    Op leave = new Op.RemoveParticipant(BOB);
+    assertThat(crossingRemovalOf(ALICE, PAD, leave)).isEqualTo("removed");
+
+    assertThat(answer(byBob("crossing", PAD, leave))).isEqualTo("removed");
+    assertThat(answer(byBob("crossing", PAD, new Op.RemoveParticipant(ANN))))
+        .isEqualTo("key_reused");
+    assertThat(answer(byBob("again", PAD, leave))).isEqualTo("ok");
+    assertThat(answer(byBob("crossing", PAD, leave))).isEqualTo("removed");
+  }
+
+  @Test
+  void theRepeatOfASavedDismissalIsKnownThoughItsHistoryComesBackDuringTheCall() {
+    federation.account(BOB);
+    ByteString backup = backUp(B);
+    handToBob();
+    slowDown();
+    Op leave = new Op.RemoveParticipant(BOB);
+    Outcome first = await(byBob("dismiss", PAD, leave));
+
+    federation.domain(B).restore(backup, SimulatedDomain.NODES);
+
+    assertThat(await(byBob("dismiss", PAD, leave)))
+        .isInstanceOf(Outcome.Saved.class)
+        .isEqualTo(first);
+  }
+
+  @Test
+  void aNewLastOwnerCanDismissBeforeHisCopyShowsThat() {
+    slowDown();
+    handToBob();
+
+    assertThat(answer(byBob("dismiss", PAD, new Op.RemoveParticipant(BOB)))).isEqualTo("ok");
+
+    assertThat(roles(ANN)).isEqualTo(Map.of(ALICE, Role.OWNER, ANN, Role.EDITOR));
+  }
+
+  @Test
   void aDismissalPassesOverSomeoneWhoseRemovalIsHeld() {
-    save(new Op.SetParticipant(BOB, Role.OWNER));
-    save(new Op.SetParticipant(ALICE, Role.EDITOR));
+    handToBob();
 
     assertThat(behindHeldRemovalOf(ALICE, new Op.RemoveParticipant(BOB))).isEqualTo("ok");
 
@@ -88,6 +128,26 @@ class StaleCopiesTest extends CallStory {
         .isEqualTo("forbidden");
   }
 
+  @ParameterizedTest
+  @CsvSource({"EDITOR,forbidden", "READER,removed"})
+  void aPrivateReplyTakesNobodyBackWhomOnlyItsOldCopyLists(Role role, String expected) {
+    String reply = "a.test/aside";
+    List<Op> ops =
+        List.of(
+            new Op.SetAttribute(PrivateReplies.PARENT, PAD + "#1"),
+            new Op.SetParticipant(BOB, Role.EDITOR),
+            new Op.SetParticipant(ANN, Role.EDITOR));
+    assertThat(answer(write(ALICE, "reply").create(reply, ops))).isEqualTo("ok");
+    save(new Op.RemoveParticipant(ANN));
+    slowDown();
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(ANN)));
+    assertThat(answer(write(ALICE, "removal").apply(reply, removal))).isEqualTo("ok");
+
+    assertThat(answer(byBob("add", reply, new Op.SetParticipant(ANN, role)))).isEqualTo(expected);
+
+    assertThat(answer(reads(ANN).document(reply, _ -> true))).isEqualTo("not_found");
+  }
+
   @Test
   void oneWhoIsOutOfTheParentAddsNobodyToAPrivateReply() {
     startReply();
@@ -112,14 +172,23 @@ class StaleCopiesTest extends CallStory {
     assertThat(document.isOrphaned()).isTrue();
   }
 
+  private void handToBob() {
+    save(new Op.SetParticipant(BOB, Role.OWNER));
+    save(new Op.SetParticipant(ALICE, Role.EDITOR));
+  }
+
+  private void slowDown() {
+    setRelay(500, 100);
+    federation.runFor(ofSeconds(10));
+  }
+
   private void startReply() {
     List<Op> ops = List.of(new Op.SetAttribute(PrivateReplies.PARENT, PAD + "#1"));
     assertThat(answer(write(BOB, "reply").create(REPLY, ops))).isEqualTo("ok");
   }
 
   private String crossingRemovalOf(String removed, String conversation, Op op) {
-    setRelay(500, 100);
-    federation.runFor(ofSeconds(10));
+    slowDown();
     var bob = write(BOB, "crossing");
     save(new Op.RemoveParticipant(removed));
     String answer = answer(bob.apply(conversation, new Change.Plain(List.of(op))));
@@ -130,8 +199,7 @@ class StaleCopiesTest extends CallStory {
   private String behindHeldRemovalOf(String removed, Op op) {
     federation.account(BEA);
     save(new Op.SetParticipant(BEA, Role.EDITOR));
-    setRelay(500, 100);
-    federation.runFor(ofSeconds(10));
+    slowDown();
     var removal = new Change.Plain(List.of(new Op.RemoveParticipant(removed)));
     var beas = write(BEA, "removal").apply(PAD, removal);
     federation.runFor(ofMillis(100));

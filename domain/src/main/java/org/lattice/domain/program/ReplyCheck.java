@@ -27,13 +27,17 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
     return ops.stream().anyMatch(op -> op instanceof Op.SetParticipant || parentIn(op) != null);
   }
 
-  /** Null if the write needs nothing. */
-  static @Nullable ReplyCheck of(Conversation reply, List<Op> ops) {
+  /**
+   * Null if the write needs nothing. Someone whom the copy lists may have been removed since, and
+   * so would join too.
+   */
+  static @Nullable ReplyCheck of(Conversation reply, List<Op> ops, String author) {
     String before = PrivateReplies.conversationIn(reply.attributes().get(PrivateReplies.PARENT));
     String parent = before;
     List<String> joining = new ArrayList<>();
     for (Op op : ops) {
-      if (op instanceof Op.SetParticipant set && reply.role(set.address()) == null) {
+      if (op instanceof Op.SetParticipant set
+          && (reply.version() == 0 || !set.address().equals(author))) {
         joining.add(set.address());
       } else if (parentIn(op) != null) {
         parent = PrivateReplies.conversationIn(parentIn(op));

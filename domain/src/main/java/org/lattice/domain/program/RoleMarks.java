@@ -24,6 +24,11 @@ final class RoleMarks {
         : ops;
   }
 
+  /** Those of a new write that no mark will keep from adding someone. */
+  static List<Op> unmarked(Ledger ledger, Conversation document, List<Op> ops, String author) {
+    return isDue(ledger, document, ops.getFirst(), author) ? ops.subList(1, ops.size()) : ops;
+  }
+
   /**
    * Giving someone the role that they are listed with can only be meant as an invitation. So can
    * giving one to someone whom the author has just removed.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -38,6 +39,7 @@ import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.proto.ClientProto.Status;
 
 /**
  * One write by a program: the only delta of a writer whose id comes from the caller's key. A repeat
@@ -55,6 +57,9 @@ public final class Write {
   private final Caller caller;
   private final WriterId writer;
 
+  /** What is left of the caller's. */
+  private long waitMillis;
+
   /**
    * Who writes.
    *
@@ -71,6 +76,12 @@ public final class Write {
 
   public record Posted(long message, Outcome outcome) {}
 
+  private enum KeyUse {
+    NONE,
+    HELD_OR_REFUSED,
+    SAVED
+  }
+
   /** An answer that no later history can change. */
   private static final class Settled extends RuntimeException {
     Settled(RuntimeException answer) {
@@ -82,6 +93,7 @@ public final class Write {
     this.domain = domain;
     this.loop = loop;
     this.caller = caller;
+    this.waitMillis = caller.waitMillis();
     this.writer = new WriterId(caller.address(), id("writer"));
   }
 
@@ -124,7 +136,6 @@ public final class Write {
 
   public CompletableFuture<Outcome> apply(String conversation, Change change) {
     Change asked = unlikeCreation(conversation, change);
-    List<Op> ops = change instanceof Change.Plain plain ? plain.ops() : List.of();
     return decide(
         conversation,
         asked,
@@ -133,8 +144,8 @@ public final class Write {
                 .confirm(
                     Absence::isReason,
                     () ->
-                        checkReply(conversation, ops)
-                            .thenCompose(_ -> applyChecked(conversation, asked))));
+                        learnWhetherLastOwner(conversation, asked)
+                            .thenCompose(_ -> applyChecked(conversation, asked, null))));
   }
 
   /**
@@ -330,26 +341,96 @@ public final class Write {
         });
   }
 
-  private CompletableFuture<Outcome> applyChecked(String conversation, Change change) {
+  /** A dismissal must name an heir if so. It gives the host half of its wait to say. */
+  private CompletableFuture<Boolean> learnWhetherLastOwner(String conversation, Change change) {
+    String address = caller.address();
+    if (waitMillis == 0
+        || !change.equals(new Change.Plain(List.of(new Op.RemoveParticipant(address))))) {
+      return completedFuture(false);
+    }
     return withDocument(
         conversation,
         (services, document) -> {
-          checkDenial(services, document, change);
-          boolean admitted = Reads.admits(services, document, caller.address());
-          if (!isRepeat(services, document)) {
-            if (!admitted) {
-              throw DeniedException.notFound(conversation);
-            }
-            return submit(services, document, change, deltas(services, document, change));
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          if (isRepeat(services, document)
+              || !Reads.admits(services, document, address)
+              || services.copies().hostStatus(copy).getState() != Status.State.LIVE
+              || !new Dismissals(services.ledger(), document).mayLackHeir(address)) {
+            return completedFuture(false);
           }
-          if (!admitted) {
-            return repeatFromOutside(services, document, change);
-          }
-          Outcome lost = onLostBase(services, document, change);
-          return lost != null
-              ? completedFuture(lost)
-              : submit(services, document, change, repeated(services, document, change));
+          long startNanos = loop.nanos();
+          CompletableFuture<Boolean> heard = new CompletableFuture<>();
+          Loop.Timer timer = loop.schedule(waitMillis * MILLI / 2, () -> heard.complete(false));
+          var _ =
+              services
+                  .copies()
+                  .awaitHostHead(copy, address, _ -> false)
+                  .whenComplete((_, failure) -> heard.complete(failure == null));
+          return heard.whenComplete(
+              (_, _) -> {
+                timer.cancel();
+                waitMillis = Math.max(0, waitMillis - (loop.nanos() - startNanos) / MILLI);
+              });
         });
+  }
+
+  /**
+   * A delta depends on the copy that it is made from. So if the key's first try turns up only
+   * during the attempt, the request is held against that anew.
+   */
+  private CompletableFuture<Outcome> applyChecked(
+      String conversation, Change change, @Nullable ReplyCheck passed) {
+    return withDocument(
+        conversation,
+        (services, document) -> {
+          KeyUse known = keyUse(services, document);
+          return completedFuture(change)
+              .thenCompose(_ -> applyTo(services, document, change, passed))
+              .exceptionallyCompose(
+                  failure ->
+                      Absence.cause(failure) instanceof Settled
+                              || DeniedException.hasCode(
+                                  Absence.cause(failure), DeniedException.KEY_REUSED)
+                          ? withDocument(
+                              conversation,
+                              (now, later) ->
+                                  keyUse(now, later).compareTo(known) > 0
+                                      ? applyChecked(conversation, change, passed)
+                                      : failedFuture(failure))
+                          : failedFuture(failure));
+        });
+  }
+
+  private CompletableFuture<Outcome> applyTo(
+      Services services, Conversation document, Change change, @Nullable ReplyCheck passed) {
+    String conversation = document.id();
+    checkDenial(services, document, change);
+    boolean admitted = Reads.admits(services, document, caller.address());
+    if (!isRepeat(services, document)) {
+      if (!admitted) {
+        throw DeniedException.notFound(conversation);
+      }
+      // It must go by the very document from which the delta is made.
+      ReplyCheck check =
+          change instanceof Change.Plain plain && ReplyCheck.mayApply(plain.ops())
+              ? ReplyCheck.of(
+                  document,
+                  RoleMarks.unmarked(services.ledger(), document, plain.ops(), caller.address()),
+                  caller.address())
+              : null;
+      return check == null || check.equals(passed)
+          ? submit(services, document, change, deltas(services, document, change))
+          : check
+              .confirm(domain, caller.address())
+              .thenCompose(_ -> applyChecked(conversation, change, check));
+    }
+    if (!admitted) {
+      return repeatFromOutside(services, document, change);
+    }
+    Outcome lost = onLostBase(services, document, change);
+    return lost != null
+        ? completedFuture(lost)
+        : submit(services, document, change, repeated(services, document, change));
   }
 
   /**
@@ -441,7 +522,7 @@ public final class Write {
         : null;
   }
 
-  /** Fails if the operations would bring an outsider into a private reply. */
+  /** Fails if a creation would bring an outsider into a private reply. */
   private CompletableFuture<?> checkReply(String conversation, List<Op> ops) {
     if (!ReplyCheck.mayApply(ops)) {
       return completedFuture(true);
@@ -452,9 +533,18 @@ public final class Write {
           boolean writes =
               document.version() == 0 || Reads.admits(services, document, caller.address());
           ReplyCheck check =
-              writes && !isRepeat(services, document) ? ReplyCheck.of(document, ops) : null;
+              writes && !isRepeat(services, document)
+                  ? ReplyCheck.of(document, ops, caller.address())
+                  : null;
           return check == null ? completedFuture(true) : check.confirm(domain, caller.address());
         });
+  }
+
+  private KeyUse keyUse(Services services, Conversation document) {
+    if (isSaved(document)) {
+      return KeyUse.SAVED;
+    }
+    return isRepeat(services, document) ? KeyUse.HELD_OR_REFUSED : KeyUse.NONE;
   }
 
   private boolean isRepeat(Services services, Conversation document) {
@@ -516,7 +606,7 @@ public final class Write {
 
   /** Once the key is known to be taken, another delta can only be recognised, never applied. */
   private CompletableFuture<Outcome> submit(String conversation, List<Delta> deltas) {
-    return new Submission(loop, caller.waitMillis())
+    return new Submission(loop, waitMillis)
         .submit(domain, caller.token(), conversation, deltas.getFirst())
         .exceptionallyCompose(
             failure ->
