@@ -1,6 +1,7 @@
 package org.lattice.relay;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class RelayClient implements RelayPort {
   private static final Logger log = LoggerFactory.getLogger(RelayClient.class);
 
+  /** A relay of 0.3.0 answers nothing. If it did not hear us, the connection has ended by now. */
+  private static final long SURELY_HEARD_NANOS = SECONDS.toNanos(20);
+
   /** Our domain, and the address of its shard. */
   public record Target(String domain, InetSocketAddress shard) {}
 
@@ -40,6 +44,9 @@ public final class RelayClient implements RelayPort {
   private @Nullable Connection connection;
   private volatile boolean divides;
   private volatile boolean claimsSome;
+
+  /** A connection has ended, and the relay has not been seen to hear us since. It greets anyhow. */
+  private volatile boolean unheard;
 
   // The latest frame waits, at most until the end of the turn, in case it is sent again.
   private byte @Nullable [] latest;
@@ -70,6 +77,9 @@ public final class RelayClient implements RelayPort {
   /** Why the relay brings no frames, or null if it does. */
   public @Nullable String problem() {
     String problem = dialer.problem();
+    if (problem == null && unheard) {
+      return "it has sent nothing but its greeting, so it may not hear this node";
+    }
     return problem == null && claimsSome && !divides
         ? "it cannot divide this domain's frames among its shards; upgrade it to 0.4.0 or later"
         : problem;
@@ -77,7 +87,7 @@ public final class RelayClient implements RelayPort {
 
   @Override
   public boolean isConnected() {
-    return dialer.problem() == null;
+    return dialer.problem() == null && !unheard;
   }
 
   @Override
@@ -178,6 +188,13 @@ public final class RelayClient implements RelayPort {
         throw new ProtocolException("it is not a relay shard");
       }
       connection = opened;
+      loop.schedule(
+          SURELY_HEARD_NANOS,
+          () -> {
+            if (opened.equals(connection)) {
+              unheard = false;
+            }
+          });
       // A relay of 0.3.0 ignores the extra byte, and would hang up on a new kind of message.
       Wire.send(opened, Wire.RELEASE, new byte[1]);
       sendClaims();
@@ -187,6 +204,7 @@ public final class RelayClient implements RelayPort {
     @Override
     public void received(Connection from, ByteBuf message) throws ProtocolException {
       int kind = message.readUnsignedByte();
+      unheard = kind == Wire.REFUSE;
       switch (kind) {
         case Wire.DELIVER -> {
           String sender = Wire.readName(message);
@@ -210,6 +228,7 @@ public final class RelayClient implements RelayPort {
     @Override
     public void closed(Connection closed) {
       connection = null;
+      unheard = true;
       divides = false;
     }
   }
