@@ -68,6 +68,9 @@ public final class Federation {
     this.options = options;
     this.scheduler = new Scheduler(seed);
     this.trust = new TestFederation(seed, SimulatedProcess.START_WALL_MILLIS);
+    trust.setClock(
+        () ->
+            SimulatedProcess.START_WALL_MILLIS + Duration.ofNanos(scheduler().nanos()).toMillis());
     int last = names.stream().map(options.relays()).flatMap(List::stream).reduce(0, Integer::max);
     this.relays =
         IntStream.rangeClosed(0, last)

@@ -30,6 +30,11 @@ public interface Keyring extends Trust {
     return blocked(domain);
   }
 
+  /** A time by which the operator had blocked the domain, or the largest if there is no block. */
+  default long blockedByMillis(String domain) {
+    return Long.MAX_VALUE;
+  }
+
   /**
    * False while a directory is followed that has not been read since the start. It may list more
    * than {@link #domains}, so ask this first.

@@ -10,12 +10,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.lattice.document.Names;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Loan;
 import org.lattice.trust.Keyring;
 
@@ -71,7 +74,8 @@ public final class Borrower {
   public void receive(PeerChannel link, Loan loan) {
     Borrowing borrowing = borrowings.get(link.peer());
     if (borrowing != null) {
-      borrowing.receive(loan);
+      boolean keptOut = !loan.getSegment().isEmpty() && isKeptOut(loan.getSegment());
+      borrowing.receive(keptOut ? Loan.getDefaultInstance() : loan);
     }
   }
 
@@ -113,8 +117,22 @@ public final class Borrower {
     return true;
   }
 
+  /**
+   * A block keeps out what its host orders later, and takes nothing away that this domain had. Only
+   * a segment's end is signed, so one that spans the block is taken whole.
+   */
+  private boolean isKeptOut(ByteString lent) {
+    try {
+      Segment segment = Segment.parse(lent);
+      long blocked = keyring.blockedByMillis(Names.hostOf(segment.conversation()));
+      return segment.versions().getFirst().entry().timeMillis() > blocked;
+    } catch (BadHistoryException _) {
+      return false; // Its borrowing finds the same, and acts on it.
+    }
+  }
+
   private boolean isGone(String host) {
-    return !keyring.blockedByOperator(host) && links.to(host).isLost();
+    return links.to(host).isLost();
   }
 
   private void borrow(String host, PeerChannel link) {

@@ -111,6 +111,39 @@ class RestoredFollowerTest {
     assertThat(version(B)).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfItsOperatorBlockedTheHostOnceItWasGone(boolean retired) {
+    loseTheHost();
+    if (retired) {
+      federation.trust().retire(A);
+    }
+    blockTheHost();
+    restore();
+
+    assertThat(version(B)).isEqualTo(2);
+  }
+
+  @Test
+  void butNothingThatTheBlockKeptOut() {
+    blockTheHost();
+    String later = user.create("later", ">", List.of(BOB, CAROL)).id();
+    loseTheHost();
+    restore();
+
+    assertThat(version(B)).isEqualTo(2);
+    for (String name : List.of(B, C)) {
+      var services = requireNonNull(federation.domain(name).leader().domain().services());
+      assertThat(services.ledger().conversation(later).version()).isEqualTo(name.equals(B) ? 0 : 1);
+    }
+  }
+
+  private void blockTheHost() {
+    federation.runFor(ofSeconds(1));
+    federation.trust().block(B, A);
+    federation.runFor(ofSeconds(1));
+  }
+
   @Test
   void alsoIfTheDirectoryIsReadLongAfterTheStart() {
     loseTheHost();

@@ -26,6 +26,7 @@ public final class FileKeyring implements Keyring {
       SigningKeys keys,
       RootTrust trust,
       Set<String> blocked,
+      long blockedMillis,
       DirectoryTrust directory,
       boolean following,
       String digest) {}
@@ -71,6 +72,7 @@ public final class FileKeyring implements Keyring {
             SigningKeys.read(folder, trust),
             trust,
             Set.copyOf(folder.blocked()),
+            folder.blockedFile().toFile().lastModified(),
             directory,
             new JoinedDirectory(folder).isFollowed(),
             readDigest(folder, directory));
@@ -139,6 +141,12 @@ public final class FileKeyring implements Keyring {
   @Override
   public boolean blockedByOperator(String other) {
     return state.get().blocked().contains(other);
+  }
+
+  @Override
+  public long blockedByMillis(String other) {
+    State now = state.get();
+    return now.blocked().contains(other) ? now.blockedMillis() : Long.MAX_VALUE;
   }
 
   @Override

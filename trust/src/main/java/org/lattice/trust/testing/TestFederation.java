@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.OwnKey;
@@ -47,6 +48,7 @@ public final class TestFederation {
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<Roots.Issued, Long> revokedMillis = new HashMap<>();
   private final List<X509CRL> lists = new ArrayList<>();
+  private LongSupplier clock = () -> 0;
   private RootTrust trust = new RootTrust(new Roots(ImmutableSetMultimap.of(), Map.of()));
 
   public TestFederation(long seed) {
@@ -107,8 +109,13 @@ public final class TestFederation {
     refreshTrust();
   }
 
+  /** Blocks are dated by it, in milliseconds. */
+  public void setClock(LongSupplier millis) {
+    clock = millis;
+  }
+
   public void block(String by, String domain) {
-    member(by).blocked.add(domain);
+    member(by).blocked.put(domain, clock.getAsLong());
     member(by).setBlocking();
   }
 
@@ -201,7 +208,7 @@ public final class TestFederation {
     private final Authority authority;
     private final String label;
     private final List<OwnKey> keys = new ArrayList<>();
-    private final Set<String> blocked = new HashSet<>();
+    private final Map<String, Long> blocked = new HashMap<>();
     private final Map<String, List<X509Certificate>> exceptions = new TreeMap<>();
     private final Map<Roots.Issued, Long> imported = new HashMap<>();
     private final Set<PublicKey> removed = new HashSet<>();
@@ -286,12 +293,17 @@ public final class TestFederation {
 
     @Override
     public boolean blocked(String other) {
-      return blocked.contains(other) || retired.contains(other);
+      return blocked.containsKey(other) || retired.contains(other);
     }
 
     @Override
     public boolean blockedByOperator(String other) {
-      return blocked.contains(other);
+      return blocked.containsKey(other);
+    }
+
+    @Override
+    public long blockedByMillis(String other) {
+      return blocked.getOrDefault(other, Long.MAX_VALUE);
     }
 
     @Override

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -229,6 +230,16 @@ class FileKeyringTest {
     Issuer.open(relay, relay.rootKeyFile(), clock).rotate(Duration.ZERO, YEAR);
     ByteString info = FileKeyring.open(relay.path()).own().info();
     assertThatThrownBy(() -> a.admit(info)).hasMessage("no root is trusted for relay");
+  }
+
+  @Test
+  void aBlockIsNoLaterThanItsFile() throws Exception {
+    new TrustEditor(folderA).setBlocked(B, true);
+    Files.setLastModifiedTime(folderA.blockedFile(), FileTime.fromMillis(5000));
+
+    assertThat(a.reload()).isTrue();
+    assertThat(a.blockedByMillis(B)).isEqualTo(5000);
+    assertThat(a.blockedByMillis("other.example")).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
