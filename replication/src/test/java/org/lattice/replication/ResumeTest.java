@@ -2,11 +2,13 @@ package org.lattice.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.VerifyException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.platform.simulated.SimulatedStorage;
 
 /** A process restarts on a machine that stays up. */
@@ -232,6 +234,26 @@ class ResumeTest {
     domain.restart(leader);
     domain.commitEverywhere(1);
     assertThat(domain.history.size()).isEqualTo(32);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "both nodes are exactly as if the later process had never run",
+      withExceptions = VerifyException.class)
+  void norDoesItBesideASiblingThatNeverHeardItsLaterProcess() {
+    domain.kill(follower);
+    SimulatedStorage snapshot = domain.snapshot(follower);
+    domain.network.isolate(other);
+    domain.restart(follower);
+    domain.commit(5, 100);
+    domain.losePower(follower);
+
+    domain.kill(leader);
+    domain.network.heal();
+    domain.restart(follower, snapshot);
+
+    assertThat(domain.scheduler.runUntil(() -> domain.leader().isPresent(), Duration.ofSeconds(20)))
+        .isFalse();
   }
 
   @Test

@@ -8,8 +8,10 @@ import static org.lattice.simulation.ShardStory.LOG_CHANNEL;
 import static org.lattice.simulation.ShardStory.copy;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Mesh;
@@ -42,6 +44,25 @@ class KilledInForkTest extends Story {
     User.type(pad, "x");
     awaitSaved(pad);
     third.restart();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it cannot be told from a child that has voted, and was lost",
+      withExceptions = AssertionError.class)
+  void itDoesSoTooIfTheKillComesJustBeforeItsFolderIsNamed() {
+    third.kill();
+    beginSplit();
+    federation.await("it is made", () -> second.storage().shards().contains(CHILD));
+
+    second.kill();
+    second.storage().lose(CHILD);
+    second.restart();
+    federation.runFor(ofSeconds(20));
+
+    boolean served = serves(second);
+    third.restart();
+    assertThat(served).isTrue();
   }
 
   /** The parent's store has not been flushed, so each start applies the split again. */

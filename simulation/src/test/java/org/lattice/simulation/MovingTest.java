@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.Shards;
 import org.lattice.domain.ledger.Keys;
@@ -167,6 +168,29 @@ class MovingTest extends ShardStory {
     sharded.nodes().forEach(node -> node.setZone("zone " + Math.max(2, node.number())));
     federation.runFor(ofSeconds(60));
     assertThat(map().shards()).allMatch(shard -> shard.nodes().containsAll(List.of(3, 4)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the newcomer has no vote until a leader has proven it",
+      withExceptions = AssertionError.class)
+  void aShardOutlastsItsLeadersMachineJustAfterASeating() {
+    add();
+    drain(0);
+    federation.await(
+        "it is seated", () -> map().holding(ShardKey.FIRST_HOSTED).isIn(Move.Stage.SEATED));
+    ShardMap.Shard shard = map().holding(ShardKey.FIRST_HOSTED);
+    SimulatedNode dead = sharded.nodes().get(sharded.leader().shards().roll().leader(shard));
+
+    dead.losePower();
+    federation.runFor(ofSeconds(60));
+
+    boolean served =
+        shard.nodes().stream()
+            .map(sharded.nodes()::get)
+            .anyMatch(node -> !node.equals(dead) && copy(node, LEFT).logStatus().serving());
+    dead.restart();
+    assertThat(served).isTrue();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.platform.simulated.SimulatedStorage;
 
 /** Two restores of one file have one origin and era. Only the domain's epoch tells them apart. */
@@ -13,7 +14,7 @@ class SecondRestoreTest {
   private final SimulatedDomain domain = federation.domain("a.test");
 
   @Test
-  void aDiskFromTheFirstTakesNoPartInTheSecond() {
+  void aDiskFromTheFirstTakesNoPartInTheSecondAndIsKept() {
     var backup = domain.backUp(domain.leader());
     federation.await("the backup is taken", backup::isDone);
     SimulatedNode node = domain.nodes().getLast();
@@ -21,10 +22,13 @@ class SecondRestoreTest {
     SimulatedStorage abandoned = node.storage().copy();
     restore(backup.join());
 
-    node.restart(abandoned);
-    federation.runFor(ofSeconds(10));
+    long second = Epochs.setup(node.storage().store());
 
-    assertThat(node.replica().status().state()).contains("nodes [0, 1] and [2] hold different");
+    node.restart(abandoned);
+    federation.await("it serves", node::isServing);
+
+    assertThat(Epochs.setup(node.storage().store())).isEqualTo(second);
+    assertThat(node.storage().leftBehind()).hasSize(1);
   }
 
   private void restore(ByteString backup) {

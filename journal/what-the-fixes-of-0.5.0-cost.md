@@ -1,0 +1,10 @@
+# What the fixes of 0.5.0 cost a keystroke
+
+Each scenario ran three times on 7a44f7d6 and on the later commit, in turn, on one otherwise idle machine with 32 cores. The options are those of [the method](../docs/performance.md#method). No run broke a promise.
+
+| Scenario | Commit | p99, ms | Actions for a second of processor |
+|---|---|---|---|
+| `everyday` | 7a44f7d6 | 111.2, 110.9, 111.3 | 254.8, 258.7, 256.8 |
+| | 78d40897 | 111.5, 111.4, 111.5 | 238.5, 242.1, 247.2 |
+
+So the everyday load waits 0.3 ms longer, and takes 6% more processor time. Every later run was worse than every earlier one. We did not look for which fix costs that.
