@@ -81,13 +81,13 @@ test("styling, copying or typing after a mention makes no new one", async () => 
     .poll(async () => (await api.attention(alice.id)).mention)
     .toMatchObject({ by: ALICE, version, snippet: "@bob- look@bob- look!" });
 
-  // A cut that is saved before its paste is a deletion.
+  // A cut is a deletion only until its paste.
   await carol.press("Control+a", "Control+x");
   await expect.poll(async () => (await api.attention(alice.id)).mention).toBeUndefined();
   await carol.press("Control+v");
   await expect.poll(() => mentionsIn(alice)).toEqual([`@bob=${BOB}`, `@bob=${BOB}`]);
   await expect.poll(async () => (await api.unreadEntry(alice.id))?.version).toBe(alice.version);
-  expect((await api.attention(alice.id)).mention).toBeUndefined();
+  expect((await api.attention(alice.id)).mention).toMatchObject({ by: ALICE, version });
   await api.markRead(alice.id, alice.version);
 });
 

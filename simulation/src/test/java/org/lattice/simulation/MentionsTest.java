@@ -110,8 +110,24 @@ class MentionsTest extends ShardStory {
     assertThat(mentionOf(BOB).version()).isEqualTo(2);
 
     rewrite(Attributes.NONE);
+    awaitSaved(alice);
+    alice = federation.user(ALICE).open(id);
     rewrite(silent);
     assertThat(list(BOB, MENTIONED)).isEmpty();
+  }
+
+  @Test
+  void aMentionThatIsCutAndPastedStaysUnread() {
+    Attributes silent = Mentions.silenced(Attributes.of(Mentions.KEY, BOB));
+    mention(alice, BOB);
+    awaitSaved(alice);
+
+    for (OpenConversation mover : List.of(alice, federation.user(ANN).open(id), alice)) {
+      mover.edit(edit -> edit.delete(FIRST_MESSAGE, 1, 4));
+      assertThat(list(BOB, MENTIONED)).isEmpty();
+      mover.edit(edit -> edit.insert(FIRST_MESSAGE, 1, "@you", silent));
+      assertThat(mentionOf(BOB).version()).isEqualTo(2);
+    }
   }
 
   @Test

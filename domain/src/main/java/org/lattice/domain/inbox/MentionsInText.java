@@ -8,17 +8,22 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
-import org.lattice.document.Op;
+import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
+import org.lattice.protocol.Version;
 
 /**
  * Which of one message's mentions of someone are still there. One outlives its own text if whatever
- * deleted that wrote it again, as a silent rewrite does, or if the deletion was undone.
+ * deleted that wrote it again, as a silent rewrite does, or pasted it later, or if the deletion was
+ * undone.
  */
 final class MentionsInText {
   /** Past so many reads of history, a mention is taken to live on in any later copy. */
   private static final int MOST_DELTAS = 16;
+
+  /** A paste that has been moved on again is sought in so many versions after its cut. */
+  private static final int MOST_TO_PASTE = 64;
 
   private final Ledger ledger;
   private final Conversation document;
@@ -47,16 +52,19 @@ final class MentionsInText {
       return own.getValue();
     }
     for (Map.Entry<Long, Integer> copy : present.tailMap(made, false).entrySet()) {
-      if (deltasRead >= MOST_DELTAS
-          || isRewriteOf(row, copy.getKey())
-          || Mentions.restores(opsAt(copy.getKey()), message)) {
+      if (deltasRead >= MOST_DELTAS || standsFor(row, versionAt(copy.getKey()))) {
         return copy.getValue();
       }
     }
     return -1;
   }
 
-  private boolean isRewriteOf(MentionRow row, long copy) {
+  private boolean standsFor(MentionRow row, Version copy) {
+    return isRewriteOf(row, copy.number(), copy.writer())
+        || Mentions.restores(copy.entry().delta().ops(), message);
+  }
+
+  private boolean isRewriteOf(MentionRow row, long copy, WriterId paster) {
     if (deletions == null) {
       deletions = Mentions.deletions(document, message);
     }
@@ -72,16 +80,40 @@ final class MentionsInText {
       if (next == null || next > copy) {
         return false;
       }
-      if (Mentions.inserts(opsAt(next), message, whom)) {
-        deletions.get(next).stream().filter(later -> later > next).forEach(rewrites::add);
+      WriterId cutter = versionAt(next).writer();
+      if (cutter.equals(paster)) {
+        return true;
       }
+      long pasted = pasteBy(cutter, next, Math.min(copy, next + MOST_TO_PASTE));
+      deletions.get(pasted).stream().filter(later -> later > pasted).forEach(rewrites::add);
     }
     return true;
   }
 
-  private List<Op> opsAt(long version) {
+  /** The first of these versions in which the writer puts the mention back, or 0. */
+  private long pasteBy(WriterId writer, long from, long before) {
+    for (long after = from - 1; after + 1 < before; ) {
+      for (Version version : versionsAfter(after)) {
+        after = version.number();
+        if (after < before
+            && version.writer().equals(writer)
+            && Mentions.inserts(version.entry().delta().ops(), message, whom)) {
+          return after;
+        }
+      }
+    }
+    return 0;
+  }
+
+  private Version versionAt(long version) {
     deltasRead++;
-    var segment = ledger.histories().after(ledger.conversation(document.id()), version - 1);
-    return segment.versionsAfter(version - 1).getFirst().entry().delta().ops();
+    return versionsAfter(version - 1).getFirst();
+  }
+
+  private List<Version> versionsAfter(long version) {
+    return ledger
+        .histories()
+        .after(ledger.conversation(document.id()), version)
+        .versionsAfter(version);
   }
 }
