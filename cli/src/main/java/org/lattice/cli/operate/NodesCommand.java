@@ -4,9 +4,11 @@ import static org.lattice.network.config.ConfigFile.quote;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.regex.Pattern;
 import org.lattice.network.config.ConfigFile;
 import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.AdminClient;
 import org.lattice.node.admin.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,7 +19,33 @@ import picocli.CommandLine.Parameters;
     description = "Add nodes to a running domain, and take them out.",
     subcommands = {NodesCommand.Add.class, NodesCommand.Drain.class})
 public final class NodesCommand {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private interface MapChange<T> {
+    T through(AdminClient node) throws IOException;
+  }
+
   private NodesCommand() {}
+
+  /** A change of the root's leader leaves the call's fate open, and a repeat does no harm. */
+  private static <T> T steadily(NodeConfig config, MapChange<T> change)
+      throws IOException, InterruptedException {
+    AdminClient node = DomainCommand.servingNode(config);
+    for (Instant end = Instant.now().plus(PATIENCE); ; Thread.sleep(POLL)) {
+      try {
+        return change.through(node);
+      } catch (IOException e) {
+        if (e instanceof AdminClient.RefusedException refused && refused.status() != 503) {
+          throw e;
+        }
+        if (Instant.now().isAfter(end)) {
+          throw new IOException(
+              e.getMessage() + "\nIt may have taken effect, and is safe to repeat.", e);
+        }
+      }
+    }
+  }
 
   @Command(
       name = "add",
@@ -46,12 +74,13 @@ public final class NodesCommand {
     private String zone = "";
 
     @Override
-    int run(NodeConfig config) throws IOException {
+    int run(NodeConfig config) throws IOException, InterruptedException {
       if (zone.isEmpty() && !config.zone().isEmpty()) {
         throw new IOException("this node has a zone, so the new one needs --zone too");
       }
       String[] parts = TABLE.split(ConfigFile.readText(file()), 2);
-      Placement.Node added = servingNode(config).addNode(new Placement.NewNode(url, address));
+      Placement.Node added =
+          steadily(config, node -> node.addNode(new Placement.NewNode(url, address)));
       out()
           .printf(
               "node = %s%nurl = %s%naddress = %s%n",
@@ -77,8 +106,6 @@ public final class NodesCommand {
       name = "drain",
       description = "Move a node's copies and clients to the others, and then remove it.")
   static final class Drain extends DomainCommand {
-    private static final Duration POLL = Duration.ofMillis(500);
-
     @Parameters(paramLabel = "NODE", description = "Its number. It may be dead.")
     private int node;
 
@@ -87,7 +114,12 @@ public final class NodesCommand {
 
     @Override
     int run(NodeConfig config) throws IOException, InterruptedException {
-      servingNode(config).setDraining(node, !cancel);
+      steadily(
+          config,
+          serving -> {
+            serving.setDraining(node, !cancel);
+            return true;
+          });
       if (cancel) {
         out().printf("Node %d stays.%n", node);
         return 0;

@@ -78,7 +78,7 @@ public final class Sharding {
           if (map.splitting() || map.shards().size() > before) {
             return true;
           }
-          nodes.getFirst().halve(widest);
+          nodes.getFirst().splitOff(widest, 2, before);
           return false;
         });
   }

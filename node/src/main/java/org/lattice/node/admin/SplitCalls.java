@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.placing.Obstacles;
 import org.lattice.domain.placing.ShardAdvice;
 import org.lattice.domain.shard.ShardMap;
@@ -35,6 +36,7 @@ final class SplitCalls {
     }
     int parts = (int) request.number("parts", 2, ShardAdvice.MOST_SHARDS, 2);
     long expected = request.number("shards", 1, ShardAdvice.MOST_SHARDS, 0);
+    long safe = expected > 0 ? expected : node.shards().map().shards().size();
     return node.domain()
         .operator()
         .splitOff(
@@ -48,6 +50,15 @@ final class SplitCalls {
               if (expected > 0 || !node.config().faultInjection()) {
                 Obstacles.checkSplit(map, node.shards().roll(), requireNonNull(map.shard(shard)));
               }
+            })
+        .exceptionally(
+            failure -> {
+              throw Throwables.getRootCause(failure) instanceof UnavailableException
+                  ? HttpException.unavailable(
+                      "The split may still begin. Repeat this with ?shards="
+                          + safe
+                          + ", or it may happen twice.")
+                  : new CompletionException(Throwables.getRootCause(failure));
             })
         .exceptionally(refusing("That shard cannot be split"))
         .thenApply(

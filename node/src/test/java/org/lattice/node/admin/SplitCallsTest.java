@@ -37,6 +37,18 @@ class SplitCallsTest {
     }
   }
 
+  /** A known issue, so it is expected to fail: nothing tells a bare repeat from a second split. */
+  @Test
+  void aRepeatWithoutTheNumberOfShardsSplitsNothing() throws Exception {
+    try (var federation = LocalFederation.start(oneNode().withFaultInjection())) {
+      AdminClient admin = federation.domain("a.test").admin();
+      new Splitting(admin, _ -> {}).into(2, 1);
+
+      assertThatThrownBy(() -> assertRefused(() -> admin.halve(1), 409, "the shards have changed"))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   /** A domain of one node cannot grow, so it dials nothing whatever it accepts. */
   @Test
   void plainTextStaysOnThisMachine() throws Exception {
