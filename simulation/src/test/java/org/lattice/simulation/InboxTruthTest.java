@@ -50,6 +50,36 @@ class InboxTruthTest extends CallStory {
   }
 
   @Test
+  void aWalkGivesNothingTwiceThroughANodeThatHasRestarted() {
+    assertThat(walkAcrossRestartsOf(1)).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  /** A known issue, so it is expected to fail. */
+  @Test
+  void aWalkGivesNothingTwiceAfterEveryNodeHasRestarted() {
+    List<String> met = walkAcrossRestartsOf(3);
+    OpenFaultsTest.stillFails(() -> assertThat(met).doesNotHaveDuplicates());
+  }
+
+  private List<String> walkAcrossRestartsOf(int nodes) {
+    List<OpenConversation> all = createMany(5);
+    SimulatedNode node = federation.domain(A).nodes().getFirst();
+    List<String> met = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      if (met.size() == 4) {
+        federation.domain(A).nodes().subList(0, nodes).forEach(SimulatedNode::restart);
+        all.forEach(one -> type(one, "news"));
+        federation.runFor(ofSeconds(20));
+      }
+      InboxPage page =
+          await(new Inbox(node.domain(), ANN).list(new InboxQuery("", null, after, 2)));
+      met.addAll(ids(page));
+      after = page.next();
+    }
+    return met;
+  }
+
+  @Test
   void aWalkMeetsAFollowedConversationWhoseLateChangeMovesItOnlyPartOfTheWay() {
     User bob = federation.user(BOB);
     bob.create("older", ">", List.of());

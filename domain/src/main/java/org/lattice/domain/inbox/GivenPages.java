@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.GivenPage;
 
 /**
@@ -64,6 +65,24 @@ public final class GivenPages {
       given.addAll(page.getConversationsList());
     }
     return conversation -> given.contains(hash(conversation));
+  }
+
+  /** The newest of a walk's pages that this node lacks, or 0. */
+  public long lacking(long last) {
+    long id = last;
+    for (GivenPage page = pages.get(id); page != null; page = pages.get(id)) {
+      id = page.getBefore();
+    }
+    return id;
+  }
+
+  /** That page and those before it as one, for a sibling. Null unless all are here. */
+  public @Nullable GivenPage joined(long last) {
+    GivenPage.Builder all = GivenPage.newBuilder().setId(last).setBefore(last);
+    for (GivenPage page = pages.get(last); page != null; page = pages.get(page.getBefore())) {
+      all.addAllConversations(page.getConversationsList()).setBefore(page.getBefore());
+    }
+    return all.getBefore() == 0 ? all.build() : null;
   }
 
   private static int weight(GivenPage page) {

@@ -73,6 +73,11 @@ public final class PageMaker {
     partial |= isPartial;
   }
 
+  /** The id of the walk's page before this one, or 0. */
+  public long lastPage() {
+    return lastPage;
+  }
+
   /** How many more the page has room for. */
   public int room() {
     return over ? 0 : limit - found.size();

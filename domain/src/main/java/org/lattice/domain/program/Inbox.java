@@ -44,6 +44,19 @@ public final class Inbox {
   }
 
   private CompletableFuture<InboxPage> page(InboxQuery query, boolean counting) {
+    if (query.after().isEmpty()) {
+      return make(query, counting);
+    }
+    return domain
+        .call(
+            services -> {
+              long last = new PageMaker(query, services.inboxes().givenPages()).lastPage();
+              return services.calls().follow(EarlierPages.recall(services, last));
+            })
+        .thenCompose(_ -> make(query, counting));
+  }
+
+  private CompletableFuture<InboxPage> make(InboxQuery query, boolean counting) {
     return domain.call(
         services -> {
           if (!services.gathering().isAlone()) {

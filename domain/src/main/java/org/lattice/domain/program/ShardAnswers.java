@@ -43,6 +43,7 @@ public final class ShardAnswers {
     gathering.serve(Questions.TEXTS, serving, question -> UnsavedTexts.here(services, question));
     gathering.serve(Questions.LINKS, serving, _ -> completedFuture(services.leadership().health()));
     gathering.serve(Instalments.WRITE, serving, given -> Instalments.here(domain, services, given));
+    EarlierPages.serve(services);
     services.names().serve(serving);
     Acquaintances acquaintances = new Acquaintances(domain);
     gathering.serve(Questions.WRITERS, serving, acquaintances::answer);

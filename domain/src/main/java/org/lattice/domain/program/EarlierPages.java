@@ -1,0 +1,57 @@
+package org.lattice.domain.program;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.call.Method;
+import org.lattice.domain.inbox.GivenPages;
+import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.LedgerProto.GivenPage;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.shard.ShardMap;
+
+/** Gets a walk's {@link GivenPages} from the root's other copies, as a restarted node must. */
+final class EarlierPages {
+  private static final int FIRST_FORMAT = 5;
+  private static final long PATIENCE_NANOS = 500 * MILLI;
+  private static final Method<GivenPage, GivenPage> RECALL =
+      new Method<>(Kind.GIVEN_PAGES, GivenPage.parser(), GivenPage.parser());
+
+  private EarlierPages() {}
+
+  static void serve(Services services) {
+    GivenPages pages = services.inboxes().givenPages();
+    services
+        .shardCalls()
+        .calls()
+        .serve(
+            RECALL,
+            (asked, answers) ->
+                Optional.ofNullable(pages.joined(asked.getId())).ifPresent(answers));
+  }
+
+  /** Completes once this node has all up to that page, or no other has given the rest. */
+  static CompletableFuture<Void> recall(Services services, long last) {
+    GivenPages pages = services.inboxes().givenPages();
+    long lacking = pages.lacking(last);
+    if (lacking == 0 || services.ledger().format() < FIRST_FORMAT) {
+      return completedFuture(null);
+    }
+    GivenPage question = GivenPage.newBuilder().setId(lacking).build();
+    return CompletableFuture.anyOf(
+            services.gathering().shards().stream()
+                .filter(shard -> shard.number() == ShardMap.ROOT)
+                .flatMap(root -> root.addresses().stream())
+                .map(
+                    copy ->
+                        services
+                            .shardCalls()
+                            .calls()
+                            .call(() -> copy, RECALL, question, PATIENCE_NANOS)
+                            .thenAccept(pages::keep))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> null);
+  }
+}
