@@ -39,8 +39,6 @@ reported. Our first check refused good EC keys: with BouncyCastle on the class p
 
 - RocksDB blocks a writer when compaction falls far behind, and its threads run at the lowest priority. That would
   stall the loop of a saturated node until they catch up. We have not seen it happen.
-- A socket is closed straight after its close frame. If input is unread, the reset may overtake a `Goodbye`, and the client
-  then hears it on its next attempt.
 
 ## The manual's caveats
 

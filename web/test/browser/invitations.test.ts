@@ -282,6 +282,7 @@ test("a private reply that is listed without its parent takes no outsiders", asy
   await bob.button("Start private reply").click();
   await expect.poll(() => bob.conversation).not.toBe(conversation.id);
   await entryOf(bob, bob.conversation).waitFor();
+  await bob.reads("Still only the people here can see it");
   await bob.button("People: 2").click();
   await bob.page.getByLabel("Addresses to add").fill(CAROL);
   await bob.press("Enter");

@@ -13,3 +13,19 @@ test.fails("a second tab shows what is held of the first tab's typing", async ()
   await bob.editor(0).waitFor();
   await expect.poll(() => bob.texts(), { timeout: 3000 }).toEqual(["Text held"]);
 });
+
+test.fails("an emptied message stays under a cursor that its page has yet to hear of", async () => {
+  const { alice, bob } = await neighbours("Text");
+  await bob.composer.click();
+  await bob.press("x", "Backspace");
+  await expect.poll(() => alice.document?.messages[1]?.text).toBe("");
+  const message = alice.document?.messages[1] ?? expect.unreachable();
+  await bob.page.goto("/#/");
+  await bob.composer.waitFor({ state: "detached" });
+  alice.moveCursor({ message, anchor: undefined, head: undefined });
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.point(0, "Text");
+  await bob.type("!");
+  await expect.poll(() => alice.document?.messages[0]?.text).toBe("Text!");
+  expect(message.deleted).toBe(false);
+});

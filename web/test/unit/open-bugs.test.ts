@@ -59,3 +59,12 @@ test.fails(
     expect(ann.lines[0]).toBe("Due in 5");
   },
 );
+
+test.fails("the second of two who deleted the same words can undo that", async () => {
+  for (const editor of [ann, bob]) editor.at(" in").run(backspace);
+  await settle(ann.tab);
+  await exchange(ann, bob);
+  bob.perform("undo");
+  await exchange(ann, bob);
+  expect(ann.lines[0]).toBe("Due in 5");
+});

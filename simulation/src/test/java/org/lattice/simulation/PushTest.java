@@ -102,6 +102,19 @@ class PushTest extends ShardStory {
     assertThat(pushes.getLast()).isEqualTo(pushes.getFirst());
   }
 
+  /** A known issue, so it is expected to fail: the next leader cannot know that it arrived. */
+  @Test
+  void aPushThatArrivesAsItsLeaderDiesComesOnce() {
+    delivery = new CompletableFuture<>();
+    mention(alice, BOB);
+    assertThat(pushed()).containsExactly(BOB);
+    delivery.complete(true);
+    powerCycle(B, ofSeconds(1));
+
+    var all = pushed();
+    OpenFaultsTest.stillFails(() -> assertThat(all).containsExactly(BOB));
+  }
+
   @Test
   void aDomainThatWasAwayPushesOnlyTheLastOfAConversation() {
     home(BOB).nodes().forEach(SimulatedNode::kill);

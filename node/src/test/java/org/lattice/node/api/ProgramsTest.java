@@ -1,6 +1,7 @@
 package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.URI;
@@ -176,6 +177,21 @@ class ProgramsTest extends ApiFixture {
     assertThat(anyone.steadily(post + hook.token(), "{'text':'x'}").status()).isEqualTo(401);
     assertThat(alice.steadily("GET " + pad, "").at("/messages/1/text")).isEqualTo("up");
     assertThat(alice.steadily("GET " + pad, "").at("/version")).isEqualTo("2");
+  }
+
+  /** A known issue, so it is expected to fail: nothing tells such a repeat from a second alert. */
+  @Test
+  void aHooksRepeatWithoutAKeyPostsNothing() throws Exception {
+    Program hook = limited(alice, "'access':'hook','conversation':'%s'".formatted(id));
+    for (int i = 0; i < 2; i++) {
+      while (hook.call("POST " + pad + "/hooks/" + hook.token(), "{'text':'down'}").status()
+          == 503) {
+        Thread.sleep(50);
+      }
+    }
+
+    String version = alice.steadily("GET " + pad, "").at("/version");
+    assertThatThrownBy(() -> assertThat(version).isEqualTo("2")).isInstanceOf(AssertionError.class);
   }
 
   @Test
