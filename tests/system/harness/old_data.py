@@ -87,7 +87,7 @@ def exports(node: Node) -> set[bytes]:
 
 
 def has_packed(node: Node) -> bool:
-    page = call(node.port, "GET", "/metrics", node.secret)[1]
+    page = steadily(lambda: call(node.port, "GET", "/metrics", node.secret))[1]
     packed = re.findall(rb"(?m)^lattice_packed_versions_total\S* (\S+)", page)
     return sum(map(float, packed)) >= sum(heads(node).values()) / 2
 

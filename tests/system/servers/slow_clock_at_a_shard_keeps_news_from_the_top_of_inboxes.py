@@ -8,7 +8,7 @@ libfaketime.
 import time
 
 from preloaded import clock_in
-from rig import CONTROL, Rig, main, until, within
+from rig import CONTROL, Rig, main, need, until, within
 
 
 def story(rig: Rig) -> str | None:
@@ -34,11 +34,13 @@ def story(rig: Rig) -> str | None:
         return [shard.get("leader", -1) for shard in shards]
 
     until("the two leaders are apart", lambda: len(set(leaders()) - {-1}) == 2)
-    clocks[leaders()[1]].write_text("+0\n" if CONTROL else "-120\n")
+    slow = leaders()[1]
+    clocks[slow].write_text("+0\n" if CONTROL else "-120\n")
     beta.create("bob", "older")
     time.sleep(10)
     alpha.post("ann", incident, "news")
     until("beta has it", lambda: beta.texts("bob", incident) == ["first", "news"])
+    need([leader == slow for leader in leaders()] == [False, True], "the leaders have changed")
 
     def inbox() -> list[str]:
         return [one["id"] for one in beta.save("bob", "GET", "/conversations")["conversations"]]

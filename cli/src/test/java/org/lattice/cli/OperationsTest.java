@@ -24,8 +24,14 @@ class OperationsTest extends OperationsFixture {
         .succeeds();
   }
 
+  /** For half a minute, status reports an edit that waited through another test's outage. */
+  private static void forgetEarlierOutages() {
+    await().atMost(User.PATIENCE).until(() -> !on(0, "status").output().contains(" are slow: "));
+  }
+
   @Test
   void statusAndExportShowWhatWasShared() throws Exception {
+    forgetEarlierOutages();
     alice.create("alpha.test/shared", "bob@beta.test").type(PRIVATE).awaitSaved();
     bob.open("alpha.test/shared").awaitText(PRIVATE);
     assertThat(statusOnceWell(1)).contains("3 of 3 nodes serving", "\nbeta.test ");
@@ -49,6 +55,7 @@ class OperationsTest extends OperationsFixture {
 
   @Test
   void statusNamesADomainThatWasInvitedButIsNotTrusted() {
+    forgetEarlierOutages();
     alice.create("alpha.test/stranger", "eve@stranger.test").awaitSaved();
 
     assertThat(statusOnceWell(0)).contains("until lattice trust add: stranger.test\n");
