@@ -118,22 +118,36 @@ test("held typing stands in its place after the browser has crashed", async () =
   await expect.poll(() => markup(conversation)).toBe("Start. first second");
 });
 
-test("typing is stored again after the browser has closed and emptied its database", async () => {
-  const conversation = await start();
-  const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
-  bob.linked = false;
-  await bob.point(0, "Start.");
-  await bob.type(" first");
-  await bob.hasStatus("On this device");
-  const browser = await bob.context.newCDPSession(bob.page);
-  const { origin } = new URL(bob.page.url());
-  await browser.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
-  await bob.type(" second");
-  await bob.hasStatus("On this device");
-  await bob.page.reload();
-  bob.linked = true;
-  await expect.poll(() => markup(conversation)).toBe("Start. first second");
-});
+test.each([false, true])(
+  "typing is stored again after the browser has closed and emptied its database, during a write: %s",
+  async (writing) => {
+    const conversation = await start();
+    const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
+    bob.linked = false;
+    await bob.point(0, "Start.");
+    await bob.type(" first");
+    await bob.hasStatus("On this device");
+    if (writing) {
+      // Chromium may never end a transaction that begins as it closes the database.
+      await bob.page.evaluate(() => {
+        IDBTransaction.prototype.addEventListener = () => undefined;
+      });
+      await bob.type(" ");
+      await bob.hasStatus("Saving…");
+      await bob.page.evaluate(() =>
+        Reflect.deleteProperty(IDBTransaction.prototype, "addEventListener"),
+      );
+    }
+    const browser = await bob.context.newCDPSession(bob.page);
+    const { origin } = new URL(bob.page.url());
+    await browser.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+    await bob.type(writing ? "second" : " second");
+    await bob.hasStatus("On this device");
+    await bob.page.reload();
+    bob.linked = true;
+    await expect.poll(() => markup(conversation)).toBe("Start. first second");
+  },
+);
 
 test("gathered keystrokes make fewer versions, and a closed tab loses none", async () => {
   const conversation = await start();

@@ -54,6 +54,8 @@ export class DeviceStore implements SubmissionStore {
   private send: ((submissions: Submission[]) => void) | undefined;
   private inUse = true;
   private writing = false;
+  /** A write that begins as the browser closes the database may never end. */
+  private abandonWrite: (() => void) | undefined;
   /** A read that has yet to begin. Each person who is invited asks for one, so they share it. */
   private nextRead: Promise<Submission[]> | undefined;
   private unsavedTimer: ReturnType<typeof setTimeout> | undefined;
@@ -202,6 +204,7 @@ export class DeviceStore implements SubmissionStore {
     const deltas = [...this.deltas.values()].flatMap((byNumber) => [...byNumber.values()]);
     for (const entry of [...deltas, ...this.refusals.peek()])
       if (!this.unwritten.has(entry)) this.unwritten.set(entry, performance.now());
+    this.abandonWrite?.();
     this.writeSoon();
     while (!this.closing.signal.aborted) {
       const db = await openDatabase(this.address).catch(() => undefined);
@@ -272,7 +275,10 @@ export class DeviceStore implements SubmissionStore {
 
   private async writeAll(): Promise<void> {
     while (this.unwritten.size + this.answered.size > 0) {
-      const written = await this.write();
+      const written = await new Promise<boolean>((resolve) => {
+        this.abandonWrite = () => resolve(false);
+        void this.write().then(resolve);
+      });
       this.writes.notify();
       if (written) continue;
       if (this.unwritten.size === 0) break;
