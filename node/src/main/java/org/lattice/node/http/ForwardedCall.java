@@ -23,6 +23,7 @@ final class ForwardedCall {
 
   private final Loop loop;
   private final Tunnel tunnel;
+  private final WaitingCalls.Place place;
   private final Alarm look;
   private final Alarm unread;
   private final CompletableFuture<Response> answer = new CompletableFuture<>();
@@ -33,8 +34,9 @@ final class ForwardedCall {
   private @Nullable ResponseStream out;
   private long writtenBytes;
 
-  ForwardedCall(Loop loop, Tunnel tunnel, Request request) {
+  ForwardedCall(Loop loop, Tunnel tunnel, Request request, WaitingCalls.Place place) {
     this.loop = loop;
+    this.place = place;
     this.tunnel = tunnel;
     this.request = request;
     this.look = new Alarm(loop, this::lookAtClient);
@@ -66,6 +68,7 @@ final class ForwardedCall {
     switch (item.getKindCase()) {
       case RESPONSE -> respond(item.getResponse());
       case WANTS_PIECE -> passPiece(item.getUploader());
+      case CALLER -> charge(item.getCaller());
       case LENGTH -> requireNonNull(out).setLength(item.getLength());
       case PIECE -> {
         ResponseStream body = requireNonNull(out);
@@ -83,6 +86,18 @@ final class ForwardedCall {
     }
   }
 
+  private void charge(String account) {
+    if (request != null && !place.tryMoveTo(account)) {
+      giveUp(WaitingCalls.tooMany());
+    }
+  }
+
+  private void giveUp(Throwable failure) {
+    tunnel.close();
+    look.cancel();
+    answer.completeExceptionally(failure);
+  }
+
   private void passPiece(String uploader) {
     if (request == null) {
       return;
@@ -97,9 +112,7 @@ final class ForwardedCall {
             .whenCompleteAsync(
                 (piece, failure) -> {
                   if (failure != null) {
-                    tunnel.close();
-                    look.cancel();
-                    answer.completeExceptionally(failure);
+                    giveUp(failure);
                   } else if (!tunnel.hasEnded()) {
                     tunnel.send(Asking.newBuilder().setPiece(piece).build());
                   }

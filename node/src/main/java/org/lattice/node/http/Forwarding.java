@@ -6,11 +6,9 @@ import com.google.protobuf.ByteString;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.budget.Budget;
-import org.lattice.domain.budget.Pool;
 import org.lattice.domain.passage.Tunnel;
 import org.lattice.domain.passage.Tunnels;
 import org.lattice.domain.proto.ForwardProto.Asking;
-import org.lattice.network.Addresses;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
@@ -38,15 +36,12 @@ public final class Forwarding implements Tunnels.Owner {
 
   private static final int MOST_FETCHED_BYTES = 15 << 20;
 
-  /** What a waiting request takes besides its body. */
-  private static final int REQUEST_BYTES = 8 << 10;
-
   private final Loop loop;
   private final Tunnels tunnels;
   private final Router router;
   private final Traffic traffic;
   private final Copies copies;
-  private final Pool waiting;
+  private final WaitingCalls waiting;
 
   /** Where the shards are. */
   public interface Copies {
@@ -63,7 +58,7 @@ public final class Forwarding implements Tunnels.Owner {
     this.router = router;
     this.traffic = traffic;
     this.copies = copies;
-    this.waiting = new Pool(loop::execute, budget.waitingCalls(), "waiting calls");
+    this.waiting = new WaitingCalls(loop, budget);
   }
 
   /** Before the router is used. */
@@ -112,18 +107,16 @@ public final class Forwarding implements Tunnels.Owner {
     if (head.getHops() > MOST_HOPS) {
       throw unserved(shard);
     }
-    Pool.Claim claim = waiting.claim(Addresses.network(request.source()), _ -> {});
-    if (!head.getOperator() && !claim.tryAdd((long) REQUEST_BYTES + request.bodyBytes())) {
-      throw HttpException.unavailable("Too many calls wait for other nodes.");
-    }
+    WaitingCalls.Place place = waiting.enter(request, head.getOperator());
     return nodeOf(shard, loop.nanos() + PATIENCE_NANOS)
         .thenCompose(
             node -> {
               request.requireRecent();
               Tunnel tunnel = tunnels.open(Mesh.address(node, PART));
-              return new ForwardedCall(loop, tunnel, request).start(head);
+              return new ForwardedCall(loop, tunnel, request, place)
+                  .start(head.toBuilder().setAsksCaller(!place.hasAccount()).build());
             })
-        .whenComplete((_, _) -> claim.set(0));
+        .whenComplete((response, _) -> place.leave(response != null && response.status == 401));
   }
 
   private CompletableFuture<Integer> nodeOf(int shard, long endNanos) {

@@ -170,9 +170,12 @@ public final class Request {
     caller.markAsOperator();
   }
 
-  /** A streamed body takes memory while it arrives, which is not its whole address's to pay for. */
+  /**
+   * A body takes memory while it is streamed, and at the node that passed it on. That is not its
+   * whole address's to pay for.
+   */
   public void chargeBodyTo(String account) {
-    if (pieces != null) {
+    if (pieces != null || hops > 0) {
       caller.chargeTo(account);
     }
   }

@@ -24,6 +24,7 @@ final class SiblingsCall implements Request.Caller {
   private @Nullable TunnelStream stream;
   private volatile boolean hungUp;
   private volatile boolean turnedAway;
+  private volatile boolean owesCaller;
   private volatile String uploader = "";
   private CompletableFuture<ByteString> piece = new CompletableFuture<>();
 
@@ -56,6 +57,16 @@ final class SiblingsCall implements Request.Caller {
   @Override
   public void chargeTo(String account) {
     uploader = account;
+    if (owesCaller) {
+      loop.execute(() -> tellCaller(account));
+    }
+  }
+
+  private void tellCaller(String account) {
+    if (owesCaller && !tunnel.hasEnded()) {
+      owesCaller = false;
+      tunnel.send(Answering.newBuilder().setCaller(account).build());
+    }
   }
 
   private void receive(ByteString item) {
@@ -68,6 +79,7 @@ final class SiblingsCall implements Request.Caller {
     switch (item.getKindCase()) {
       case REQUEST -> {
         Request request = Request.of(item.getRequest(), this::nextPiece, this);
+        owesCaller = item.getRequest().getAsksCaller();
         int mostWholeBytes = item.getRequest().getMostWholeBytes();
         var _ =
             router
@@ -84,6 +96,7 @@ final class SiblingsCall implements Request.Caller {
   }
 
   private void respond(Request request, Response response, int mostWholeBytes) {
+    owesCaller = false;
     if (tunnel.hasEnded()) {
       return;
     }

@@ -13,12 +13,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -225,6 +227,38 @@ class ForwardingTest {
           });
     }
     assertThat(raw("GET /moved HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 503").contains("shard 1");
+  }
+
+  @Test
+  void oneAccountsWaitingCallsLeaveRoomForOthersAtItsAddress() throws Exception {
+    Semaphore checked = new Semaphore(0);
+    route(
+        "POST",
+        "/posts",
+        r -> {
+          String account = r.bearer().substring(0, 3);
+          r.chargeBodyTo(account);
+          checked.release();
+          return account.equals("ann") ? new CompletableFuture<>() : Response.empty(204).now();
+        });
+    long fitting = Budget.USUAL.waitingCalls().shareBytes() / HttpServer.MAX_BODY_BYTES - 1;
+    for (int i = 0; i < fitting; i++) {
+      var _ = largePost("ann." + i);
+      checked.acquire();
+    }
+
+    assertThat(largePost("ann.new").get().statusCode()).isEqualTo(503);
+    assertThat(largePost("ann.0").get().statusCode()).isEqualTo(503);
+    assertThat(largePost("bob.0").get().statusCode()).isEqualTo(204);
+  }
+
+  private CompletableFuture<HttpResponse<String>> largePost(String token) {
+    return http.sendAsync(
+        to("/posts")
+            .header("Authorization", "Bearer " + token)
+            .POST(BodyPublishers.ofByteArray(new byte[HttpServer.MAX_BODY_BYTES]))
+            .build(),
+        BodyHandlers.ofString());
   }
 
   private void routeEndless() {
