@@ -30,6 +30,11 @@ public final class Conversation extends Document {
   private Head head;
   private long work;
   private long mostBulk = Long.MAX_VALUE;
+  private long mostLooseBytes = Long.MAX_VALUE;
+
+  /** The least that it has weighed since its messages were last packed. */
+  private long packedWeight;
+
   private boolean asSecondRelease;
   private @Nullable ByteString content;
   private @Nullable ByteString authorships;
@@ -133,6 +138,19 @@ public final class Conversation extends Document {
     mostBulk = bytes;
   }
 
+  /**
+   * From now on it spends about this much at most on being quick: its messages are packed whenever
+   * it has gained that much, and with more attributes than that, a save does not hold them twice.
+   */
+  public void limitLooseBytes(long bytes) {
+    mostLooseBytes = bytes;
+    packedWeight = weight();
+  }
+
+  boolean isShortOfRoom() {
+    return totals.attributeWeight() > mostLooseBytes;
+  }
+
   /** About the most that the operations can add to the {@link #bulk}, whatever their base. */
   public static long growth(List<Op> ops) {
     return ops.stream().mapToLong(op -> Totals.mostAddedBy(op).bulk()).sum();
@@ -140,6 +158,11 @@ public final class Conversation extends Document {
 
   boolean hasRoomFor(Totals grown) {
     return bulkWith(grown) <= mostBulk;
+  }
+
+  /** A message is unpacked whole, and each of its characters may have a style of its own. */
+  boolean hasRoomForMessage(long items, long attributeWeight) {
+    return Styles.mostHeapBytes(items, attributeWeight) <= mostBulk;
   }
 
   private long bulkWith(Totals content) {
@@ -249,6 +272,22 @@ public final class Conversation extends Document {
     head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.keyTimeMillis());
     content = null;
     authorships = null;
+    long weight = weight();
+    packedWeight = Math.min(packedWeight, weight);
+    // The second release's rebases depended on what the trees remembered.
+    if (weight - packedWeight > mostLooseBytes && !asSecondRelease) {
+      packAllBut(entry.ops());
+    }
+  }
+
+  private void packAllBut(List<Op> latest) {
+    long edited = latest.getLast() instanceof Op.Edit edit ? edit.message() : 0;
+    for (Message message : inOrder()) {
+      if (message.id != edited) {
+        message.items.keep(message.items.pack(), true);
+      }
+    }
+    packedWeight = weight();
   }
 
   void changed(long message, String address, long timeMillis) {

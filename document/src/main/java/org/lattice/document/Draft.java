@@ -183,7 +183,9 @@ final class Draft {
       throw new Refusal(
           Refusal.DOES_NOT_FIT, "An edit runs past the end of message " + edit.message() + ".");
     }
-    checkRoom(budget.charge(result, items, totals));
+    Totals grown = budget.charge(result, items, totals);
+    checkRoom(grown);
+    checkRoomInMessage(items, grown);
     if (!isLast) {
       if (forks == null) {
         forks = new HashMap<>();
@@ -195,6 +197,15 @@ final class Draft {
 
   private void checkRoom(Totals grown) {
     if (grown.bulk() > totals.bulk() && !conversation.hasRoomFor(grown)) {
+      throw new NoRoomException(conversation.id());
+    }
+  }
+
+  private void checkRoomInMessage(ItemTree items, Totals grown) {
+    long moreWeight = grown.attributeWeight() - totals.attributeWeight();
+    long size = items.size() + grown.items() - totals.items();
+    if (moreWeight > 0
+        && !conversation.hasRoomForMessage(size, items.attributeWeight() + moreWeight)) {
       throw new NoRoomException(conversation.id());
     }
   }

@@ -14,6 +14,7 @@ public final class FrozenConversation {
   private final String id;
   private final long version;
   private final ByteString hash;
+  private final long weight;
   private final Map<String, Role> participants;
   private final Map<String, Standing> absent;
   private final Attributes attributes;
@@ -23,6 +24,7 @@ public final class FrozenConversation {
     id = original.id();
     version = original.version();
     hash = original.hash();
+    weight = original.weight();
     participants = ImmutableMap.copyOf(original.participants());
     absent = ImmutableMap.copyOf(original.absent());
     attributes = original.attributes;
@@ -40,6 +42,11 @@ public final class FrozenConversation {
   /** The history hash at {@link #version}. */
   public ByteString hash() {
     return hash;
+  }
+
+  /** What it keeps in memory, as {@link Conversation#weight}. */
+  public long weight() {
+    return weight;
   }
 
   /** As {@link Conversation#absent}. */

@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -129,19 +130,22 @@ final class ItemTree {
     return (Node) top;
   }
 
-  /** The saved form. With its encoded runs, it can be sent to a client without being unpacked. */
-  PackedItems pack(boolean withRuns) throws IOException {
-    if (top instanceof PackedItems packed
-        && (!withRuns || !packed.runs.isEmpty() || packed.size == 0)) {
-      return packed;
+  /** The saved form. It has encoded runs only if it was packed with them. */
+  PackedItems pack() {
+    try {
+      return top instanceof PackedItems packed ? packed : PackedItems.of(this, ByteString.EMPTY);
+    } catch (IOException e) {
+      throw new UncheckedIOException("writing to memory failed", e);
     }
-    savedRuns = withRuns ? encodedRuns() : ByteString.EMPTY;
-    return PackedItems.of(this, savedRuns);
   }
 
-  /** Keeps only what {@link #pack} has just given. */
-  void rest(PackedItems packed) {
-    top = packed;
+  /** Keeps the runs of what {@link #pack} has just given, and the tree too unless at rest. */
+  void keep(PackedItems packed, boolean atRest) {
+    if (atRest || top instanceof PackedItems) {
+      top = packed;
+    }
+    savedRuns = packed.runs;
+    recount();
   }
 
   /** The items as the {@code runs} of a content's message. */
@@ -396,10 +400,15 @@ final class ItemTree {
     return ((Leaf) node).attributes(offset);
   }
 
-  /** From left to right; at least one. */
+  /**
+   * From left to right; at least one. Packed items with attributes stay packed, since a tree of
+   * them may take twenty times as much.
+   */
   List<Leaf> leaves() {
     List<Leaf> leaves = new ArrayList<>();
-    collect(root(), leaves);
+    collect(
+        attributeWeight > 0 && top instanceof PackedItems packed ? packed.unpack() : root(),
+        leaves);
     return leaves;
   }
 

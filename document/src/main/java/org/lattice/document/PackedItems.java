@@ -42,6 +42,14 @@ final class PackedItems extends Extent {
     return new PackedItems(items.size(), items.live(), items.newest(), bytes.toByteString(), runs);
   }
 
+  PackedItems withRuns(ByteString other) {
+    return new PackedItems(size, live, newest, leaves, other);
+  }
+
+  int leavesBytes() {
+    return leaves.size();
+  }
+
   @Override
   long heapBytes() {
     return (long) OWN_BYTES + leaves.size() + runs.size();

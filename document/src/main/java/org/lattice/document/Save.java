@@ -1,7 +1,7 @@
 package org.lattice.document;
 
 import com.google.protobuf.ByteString;
-import java.io.IOException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 
 /**
@@ -21,6 +21,10 @@ public final class Save {
   private final FrozenConversation frozen;
   private final boolean large;
   private final boolean allRuns;
+
+  /** Whether to leave out runs that would only repeat their messages' packed items. */
+  private final boolean sparing;
+
   private List<Message> encoded = List.of();
 
   Save(Conversation original, boolean allRuns) {
@@ -30,10 +34,16 @@ public final class Save {
     this.frozen = original.freeze();
     this.large = original.totals.items() >= LARGE_ITEMS;
     this.allRuns = allRuns;
+    this.sparing = original.isShortOfRoom();
   }
 
   /** What {@link Conversation#load} reads. */
   public ByteString encode() {
+    return UnsafeByteOperations.unsafeWrap(encodeToArray());
+  }
+
+  /** As {@link #encode}, for a caller that would otherwise copy it. */
+  public byte[] encodeToArray() {
     encoded = frozen.messages.stream().map(Message.Frozen::thaw).toList();
     return SavedForm.write(header, writers, encoded, this::pack);
   }
@@ -49,12 +59,15 @@ public final class Save {
     original.footprint.reshaped();
   }
 
-  private PackedItems pack(ItemTree items) throws IOException {
+  private PackedItems pack(ItemTree items) {
     boolean atRest = large && frozen.version() - items.newest() >= RESTING_VERSIONS;
-    PackedItems packed = items.pack(atRest || (large && allRuns));
-    if (atRest) {
-      items.rest(packed);
+    PackedItems packed = items.pack();
+    if (sparing && packed.leavesBytes() >= items.attributeWeight() / 2) {
+      packed = packed.withRuns(ByteString.EMPTY);
+    } else if (atRest || (large && allRuns)) {
+      packed = packed.withRuns(items.encodedRuns());
     }
+    items.keep(packed, atRest);
     return packed;
   }
 }

@@ -3,14 +3,20 @@ package org.lattice.document;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,10 +35,6 @@ final class SavedForm {
     void writeTo(CodedOutputStream out) throws IOException;
   }
 
-  interface Packing {
-    PackedItems pack(ItemTree items) throws IOException;
-  }
-
   /** All that comes before the writers. */
   static ByteString header(Conversation conversation) {
     return bytesOf(
@@ -48,31 +50,45 @@ final class SavedForm {
         });
   }
 
-  static ByteString write(
-      ByteString header, Writers.Frozen writers, List<Message> messages, Packing packing) {
-    ByteString body =
-        bytesOf(
-            out -> {
-              out.writeRawBytes(header);
-              writeWriters(out, writers);
-              out.writeUInt32NoTag(messages.size());
-              for (Message message : messages) {
-                writeMessage(out, message, packing.pack(message.items));
-              }
-            });
-    return body.concat(bytesOf(out -> out.writeFixed32NoTag(checksum(body))));
+  /** It is measured first, so that no second copy of it is ever in memory. */
+  static byte[] write(
+      ByteString header,
+      Writers.Frozen writers,
+      List<Message> messages,
+      Function<ItemTree, PackedItems> packing) {
+    List<PackedItems> packed = messages.stream().map(each -> packing.apply(each.items)).toList();
+    Writing body =
+        out -> {
+          out.writeRawBytes(header);
+          writeWriters(out, writers);
+          out.writeUInt32NoTag(messages.size());
+          for (int i = 0; i < messages.size(); i++) {
+            writeMessage(out, messages.get(i), packed.get(i));
+          }
+        };
+    CountingOutputStream measure = new CountingOutputStream(OutputStream.nullOutputStream());
+    writeAll(body, CodedOutputStream.newInstance(measure));
+    int end = Math.toIntExact(measure.getCount());
+    byte[] saved = new byte[end + Integer.BYTES];
+    writeAll(body, CodedOutputStream.newInstance(saved));
+    int checksum = checksum(UnsafeByteOperations.unsafeWrap(saved, 0, end));
+    ByteBuffer.wrap(saved).order(ByteOrder.LITTLE_ENDIAN).putInt(end, checksum);
+    return saved;
   }
 
   private static ByteString bytesOf(Writing writing) {
     ByteString.Output bytes = ByteString.newOutput();
-    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    writeAll(writing, CodedOutputStream.newInstance(bytes));
+    return bytes.toByteString();
+  }
+
+  private static void writeAll(Writing writing, CodedOutputStream out) {
     try {
       writing.writeTo(out);
       out.flush();
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory failed", e);
     }
-    return bytes.toByteString();
   }
 
   static boolean isOutdated(ByteString saved) {

@@ -69,6 +69,11 @@ final class Styles {
     return count;
   }
 
+  /** The most that the styles of so many items can take, besides their text. */
+  static long mostHeapBytes(long items, long attributeWeight) {
+    return Math.min(items, attributeWeight / Limits.ATTRIBUTE_WEIGHT) * STYLE_BYTES;
+  }
+
   /** As if no other leaf shared them, and without their text. */
   int heapBytes() {
     return (byNumber.length - 1) * STYLE_BYTES;

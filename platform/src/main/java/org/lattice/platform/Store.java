@@ -14,6 +14,11 @@ public interface Store {
   /** Visits the rows from {@code from} up to but excluding {@code to}, in order. */
   void scan(byte[] from, byte[] to, Visitor visitor);
 
+  /** As {@link #scan}, for rows that may be too large to bring into the heap. */
+  default void scanSizes(byte[] from, byte[] to, SizeVisitor visitor) {
+    scan(from, to, (key, value) -> visitor.visit(key, value.length));
+  }
+
   void write(Batch batch);
 
   /**
@@ -36,6 +41,11 @@ public interface Store {
   interface Visitor {
     /** Returns whether to go on. */
     boolean visit(byte[] key, byte[] value);
+  }
+
+  interface SizeVisitor {
+    /** Returns whether to go on. */
+    boolean visit(byte[] key, int valueBytes);
   }
 
   /** Changes that take effect together, in order. */

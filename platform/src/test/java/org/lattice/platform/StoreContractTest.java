@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +53,21 @@ class StoreContractTest {
     assertThat(scan(store, "c", "a")).isEmpty();
     assertThat(store.get(bytes("b"))).isNull();
     assertThat(store.get(bytes("c"))).isEmpty();
+  }
+
+  @Test
+  void rocksDbGivesRowsSizesWithoutCopyingThem() {
+    DurableStore store = open("rocks");
+    int large = 16 << 20;
+    store.write(new Store.Batch().put(bytes("d"), new byte[large]));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    List<Integer> sizes = new ArrayList<>();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    store.scanSizes(bytes(""), bytes("ÿ"), (_, size) -> sizes.add(size));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(large);
+    assertThat(sizes).containsExactly(1, 0, large);
   }
 
   @ParameterizedTest

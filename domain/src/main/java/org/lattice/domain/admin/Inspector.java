@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Comparator.comparing;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
@@ -41,6 +43,8 @@ import org.lattice.trust.proto.TrustProto.Vouching;
  * version 0.
  */
 public final class Inspector {
+  private static final long LONGEST_WAIT_NANOS = 10 * SECOND;
+
   private static final int MOST_HEADS = 10_000;
   private static final int HEADS_PER_STEP = 128;
   private static final int MOST_STOPPED = 100;
@@ -276,7 +280,23 @@ public final class Inspector {
             head ->
                 domain.call(
                     services ->
-                        services.calls().inSteps(result -> check(services, head, reader, result))));
+                        services
+                            .calls()
+                            .inSteps(
+                                roomFor(services, conversation),
+                                result -> check(services, head, reader, result))));
+  }
+
+  private static Predicate<Runnable> roomFor(Services services, String conversation) {
+    Ledger ledger = services.ledger();
+    long endNanos = services.loop().nanos() + LONGEST_WAIT_NANOS;
+    return later -> {
+      ConversationCopy copy = ledger.conversation(conversation);
+      if (services.loop().nanos() - endNanos > 0 && !ledger.cache().hasRoomFor(copy)) {
+        throw new UnavailableException("this node's memory for large conversations is full");
+      }
+      return ledger.documents().mayAdvance(copy, later);
+    };
   }
 
   private static <T> void check(

@@ -1,5 +1,7 @@
 package org.lattice.domain.budget;
 
+import org.lattice.document.Limits;
+
 /**
  * Every use of memory that a client can cause, as a part of the node's heap. The parts come to less
  * than four fifths of it, and each is divided again so that no account can take it all. See
@@ -21,8 +23,17 @@ public record Budget(long heapBytes, int mostConnections) {
   /** A machine of 4 GiB gives a little more, whatever its kernel keeps. */
   private static final long HEAP_FOR_ANY_CONVERSATION = 1400L << 20;
 
-  /** A use's bytes, and how many of them one owner may have. */
-  public record Part(long totalBytes, long shareBytes) {}
+  /** A use's bytes, how many one owner may have, and the most with all of its largest thing. */
+  public record Part(long totalBytes, long shareBytes, long mostBytes) {
+    public Part(long totalBytes, long shareBytes) {
+      this(totalBytes, shareBytes, 2 * totalBytes);
+    }
+
+    private Part withRoomFor(long largest) {
+      return new Part(
+          totalBytes, shareBytes, Math.max(mostBytes, totalBytes - shareBytes + largest));
+    }
+  }
 
   public Budget(long heapBytes) {
     this(
@@ -42,12 +53,13 @@ public record Budget(long heapBytes, int mostConnections) {
 
   /** HTTP calls that are being answered. */
   public Part calls() {
-    return part(heapBytes / 12, 4);
+    return part(heapBytes / 12, 4).withRoomFor(Limits.CONVERSATION_BYTES);
   }
 
   /** Of those, the ones that keep memory while they walk an inbox or wait for a host. */
   public Part longCalls() {
-    return new Part(calls().totalBytes() - calls().shareBytes(), calls().shareBytes());
+    return new Part(calls().totalBytes() - calls().shareBytes(), calls().shareBytes())
+        .withRoomFor(Limits.CONVERSATION_BYTES);
   }
 
   /** The requests of calls that wait for their turn. */
@@ -57,12 +69,12 @@ public record Budget(long heapBytes, int mostConnections) {
 
   /** Conversations that clients have open or are writing to. */
   public Part openDocuments() {
-    return part(heapBytes / 4, 2);
+    return part(heapBytes / 4, 2).withRoomFor(mostWeight());
   }
 
   /**
    * The bulk up to which a hosted conversation may grow. While it is stored or sent, a node holds
-   * about five times as much.
+   * about three times as much.
    */
   public long hostedBulkBytes() {
     return heapBytes >= HEAP_FOR_ANY_CONVERSATION ? Long.MAX_VALUE : heapBytes / 8;
@@ -80,7 +92,17 @@ public record Budget(long heapBytes, int mostConnections) {
 
   /** Whether a document of that weight can be in memory at all. */
   public boolean canHold(long weight) {
-    return heapBytes >= HEAP_FOR_ANY_CONVERSATION || weight < heapBytes / 4 * 3;
+    return heapBytes >= HEAP_FOR_ANY_CONVERSATION || weight < mostWeight();
+  }
+
+  /** A weight counts packed attributes twice, so such a document takes much less. */
+  private long mostWeight() {
+    return heapBytes / 4 * 3;
+  }
+
+  /** What one document may take beyond its packed form, so that it is quick to edit and send. */
+  public long looseBytes() {
+    return heapBytes / 16;
   }
 
   /** Conversations that nobody has open. */
@@ -101,6 +123,14 @@ public record Budget(long heapBytes, int mostConnections) {
   /** The outbox's share for one host, with the share of one account in that. */
   public Part outboxOfHost() {
     return part(outbox().totalBytes() / 2, 2);
+  }
+
+  /** For a buffer of peers' traffic that has this size on a node with the usual memory or more. */
+  public long buffer(long usualBytes) {
+    return Math.clamp(
+        usualBytes * (heapBytes >> 20) / (HEAP_FOR_ANY_CONVERSATION >> 20),
+        usualBytes / 4,
+        usualBytes);
   }
 
   private static Part part(long bytes, int shares) {

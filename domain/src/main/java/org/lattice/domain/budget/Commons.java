@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
 import org.lattice.platform.LruMap;
 
@@ -28,6 +29,7 @@ public final class Commons {
   private final Map<String, LastUsed> lastUsed = new ConcurrentHashMap<>();
   private final Map<String, Map<String, Long>> nextLoads = new ConcurrentHashMap<>();
   private final Map<String, ConcurrentHashMultiset<String>> counts = new ConcurrentHashMap<>();
+  private @Nullable Residence residence;
   private volatile Budget smallest = Budget.USUAL;
 
   /** {@code grains} are by account, and {@code heldGrains} in all. Both are over all shards. */
@@ -53,6 +55,13 @@ public final class Commons {
   /** That of the domain's smallest node. */
   public Budget smallest() {
     return smallest;
+  }
+
+  public synchronized Residence residence(long bytes) {
+    if (residence == null) {
+      residence = new Residence(bytes);
+    }
+    return residence;
   }
 
   public LastUsed lastUsed(String use, long bytes) {
@@ -114,6 +123,10 @@ public final class Commons {
 
     public long borrowedByOthers() {
       return use.lentBytes.get() - borrowed;
+    }
+
+    public long wholeBytes() {
+      return wholeBytes;
     }
 
     /** This shard's part of something that is not worth lending. */

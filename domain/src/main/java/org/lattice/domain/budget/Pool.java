@@ -30,9 +30,6 @@ public final class Pool {
   /** An owner with less than this fraction of a share may take one claim of any size. */
   private static final int NEARLY_NOTHING = 8;
 
-  /** With all of its largest claim, a pool may hold this many times its size. */
-  private static final int MOST_TOTALS = 2;
-
   private final Executor later;
   private final Budget.Part part;
   private final Commons.Stake stake;
@@ -106,7 +103,7 @@ public final class Pool {
         owners.values().stream().anyMatch(other -> onNode(other) > muchMore)
             || stake.mostOfAnAccountElsewhere() > muchMore;
     // Some claims are never given up.
-    boolean bounded = bytes + stake.heldElsewhere() <= MOST_TOTALS * part.totalBytes();
+    boolean bounded = bytes + stake.heldElsewhere() <= part.mostBytes();
     return displaces && bounded ? null : overTotal;
   }
 
@@ -117,8 +114,7 @@ public final class Pool {
       return true;
     }
     long largest = Math.max(Math.max(more, part.shareBytes()), stake.largestOnNode());
-    return total - largest + part.shareBytes() <= part.totalBytes()
-        && total <= MOST_TOTALS * part.totalBytes();
+    return total - largest + part.shareBytes() <= part.totalBytes() && total <= part.mostBytes();
   }
 
   private long onNode(Owner owner) {

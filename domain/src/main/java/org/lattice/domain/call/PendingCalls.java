@@ -127,11 +127,11 @@ public final class PendingCalls {
     List.copyOf(calls.values()).forEach(PendingCalls::fail);
   }
 
-  /** A call may find its conversation gone after a split, or too large here. Neither is a fault. */
+  /** A call may find its conversation gone after a split, or no room for it. Neither is a fault. */
   private static void unlessMoved(CompletableFuture<?> call, Runnable step) {
     try {
       step.run();
-    } catch (NotHeldException e) {
+    } catch (UnavailableException e) {
       call.completeExceptionally(e);
     } catch (NoRoomException e) {
       call.completeExceptionally(new UnavailableException(String.valueOf(e.getMessage())));

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
@@ -60,6 +61,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
 
   private final Loop loop;
   private final FileParts parts;
+  private final Commons.Stake stake;
   private final Ledger ledger;
   private final FileStore files;
   private final Heirlooms heirlooms;
@@ -84,6 +86,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
 
   /** The {@code loop} ends with the term. */
   Fetches(Loop loop, FileParts parts, FileStore files, Heirlooms heirlooms, PeerChannels peers) {
+    this.stake = parts.ledger().cache().commons().join("file windows", ALL_WINDOWS_BYTES, loop);
     this.loop = loop;
     this.parts = parts;
     this.ledger = parts.ledger();
@@ -330,17 +333,21 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     String domain = search.offer().domain();
     int window = Math.clamp(search.offer().size(), LEAST_WINDOW_BYTES, Transfer.WINDOW_BYTES);
     int factor = search.isUrgent() ? 2 : 1;
-    if ((long) windows.size() + window > factor * ALL_WINDOWS_BYTES
+    // However many shards share the room, one slow peer cannot take all of a shard's.
+    boolean assured = windows.elementSet().size() < 2 && !windows.contains(domain);
+    if ((!assured && (long) windows.size() + window > factor * stake.mostBytes())
         || (long) windows.count(domain) + window > factor * PEERS_WINDOWS_BYTES) {
       return;
     }
     offered.remove(search);
     windows.add(domain, window);
+    stake.holds(windows.size());
     var _ =
         fetch(search, domain, search.offer().size())
             .whenCompleteAsync(
                 (_, failure) -> {
                   windows.remove(domain, window);
+                  stake.holds(windows.size());
                   Optional.ofNullable(transfers.remove(search)).ifPresent(Transfer::close);
                   if (failure == null) {
                     ended(search);

@@ -91,7 +91,8 @@ final class Supply {
     if (!fetches.knows(id)) {
       // It may have been named before an upgrade, or before it was uploaded.
       ConversationCopy copy = ledger.conversation(id.conversation());
-      if (!peer.grants(1 + (int) (copy.documentWeight() / WEIGHT_PER_FAVOUR))) {
+      if (!peer.grants(1 + (int) (copy.documentWeight() / WEIGHT_PER_FAVOUR))
+          || !ledger.cache().hasRoomFor(copy)) {
         return true;
       }
       Attachment named = Attachment.find(ledger.documents().of(copy), id.digest());

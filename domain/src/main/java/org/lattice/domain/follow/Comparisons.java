@@ -107,16 +107,17 @@ public final class Comparisons implements Ledger.Listener {
   private void next() {
     String conversation = changed.removeFirst();
     checking = true;
-    term.ledger()
-        .readAhead()
-        .with(
-            Need.document(conversation),
-            () ->
-                background.add(
-                    () -> check(term.ledger().conversation(conversation)), this::checked));
+    term.ledger().readAhead().with(Need.document(conversation), () -> startCheck(conversation));
+  }
+
+  private void startCheck(String conversation) {
+    background.add(() -> check(term.ledger().conversation(conversation)), this::checked);
   }
 
   private boolean check(ConversationCopy copy) {
+    if (!term.ledger().documents().mayAdvance(copy, () -> startCheck(copy.id()))) {
+      return false;
+    }
     try {
       if (term.ledger().documents().advance(copy)) {
         return true;

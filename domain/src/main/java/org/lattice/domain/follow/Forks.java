@@ -76,6 +76,9 @@ final class Forks {
     if (conflict.version() > copy.version()) {
       return false;
     }
+    if (!term.ledger().cache().hasRoomFor(copy)) {
+      return true;
+    }
     if (documents.of(copy).version() < conflict.version()) {
       try {
         documents.advance(copy);

@@ -42,6 +42,9 @@ final class Creations {
       }
       return;
     }
+    if (!ledger.cache().hasRoomFor(copy)) {
+      return;
+    }
     // A stranger is refused here too: the log could make them a participant on the way.
     if (ledger.documents().of(copy).lastNumber(writer) > 0) {
       intake.offer(copy, delta, null, false); // A repeat gets its first answer.

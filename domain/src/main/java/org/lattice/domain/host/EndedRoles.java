@@ -110,7 +110,8 @@ public final class EndedRoles implements Ledger.Listener {
     }
     String id = nextConversation(term.ledger());
     waiting = id != null;
-    if (id != null) {
+    if (id != null
+        && term.ledger().cache().hasRoomFor(term.ledger().conversation(id), () -> next.within(0))) {
       proposed = true;
       settle(term.ledger().conversation(id));
     }

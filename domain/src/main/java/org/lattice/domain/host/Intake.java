@@ -22,6 +22,7 @@ import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Commons;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -99,6 +100,9 @@ final class Intake implements Rounds.Source {
   /** The conversations with deltas in the round that is being made. */
   private final Set<String> inRound = new LinkedHashSet<>();
 
+  /** What their large documents weigh. Every node has them in memory together. */
+  private long roundWeight;
+
   private long bytes;
   private long lastPasteTurn;
   private long restEndNanos;
@@ -134,6 +138,9 @@ final class Intake implements Rounds.Source {
 
     /** When it went to the back of its domain's line. */
     private long linedUpNanos;
+
+    /** That of its document, if that is large. */
+    private long weight;
 
     /** Whether its deltas are sent on to other domains. */
     private boolean federated;
@@ -180,7 +187,7 @@ final class Intake implements Rounds.Source {
     this.term = term;
     this.time = time;
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
-    this.stake = term.ledger().cache().commons().join("intake", TOTAL_BYTES, term.loop());
+    this.stake = term.buffer("intake", TOTAL_BYTES);
     this.takesEdits = takesEdits;
     this.headroom = new Headroom(term.ledger(), term.rounds());
     this.sweep = new Alarm(term.loop(), this::sweep);
@@ -246,6 +253,7 @@ final class Intake implements Rounds.Source {
       queue.received++;
     }
     if (queue.received > queue.proposed) {
+      queue.weight = document.weight() < Loads.LARGE_BYTES ? 0 : document.weight();
       queue.federated = copy.members().count() > 1;
       if (queue.sender.ready.add(queue)) {
         queue.linedUpNanos = term.loop().nanos();
@@ -308,6 +316,7 @@ final class Intake implements Rounds.Source {
     ready.removeIf(sender -> sender.ready.isEmpty());
     inRound.forEach(id -> spacing.start(term.ledger().conversation(id), term.rounds().gapNanos()));
     inRound.clear();
+    roundWeight = 0;
     return ready.stream()
         .flatMap(sender -> sender.ready.stream())
         .anyMatch(queue -> !mustWait(queue));
@@ -323,7 +332,15 @@ final class Intake implements Rounds.Source {
   }
 
   private boolean isResting(WriterQueue queue) {
-    return queue.isAtLongWork() && term.loop().nanos() - restEndNanos < 0;
+    return (queue.isAtLongWork() && term.loop().nanos() - restEndNanos < 0)
+        || overfillsRound(queue);
+  }
+
+  private boolean overfillsRound(WriterQueue queue) {
+    return queue.weight > 0
+        && roundWeight > 0
+        && !inRound.contains(queue.conversation)
+        && roundWeight + queue.weight > term.ledger().cache().commons().smallest().cacheBytes();
   }
 
   private void spacingEnded() {
@@ -421,7 +438,7 @@ final class Intake implements Rounds.Source {
     }
     if (added > 0) {
       queue.progressNanos = term.loop().nanos();
-      inRound.add(queue.conversation);
+      roundWeight += inRound.add(queue.conversation) ? queue.weight : 0;
     }
     if (queue.proposed >= queue.received) {
       queue.sender.ready.remove(queue);

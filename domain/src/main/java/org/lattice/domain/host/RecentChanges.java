@@ -98,7 +98,9 @@ final class RecentChanges {
             .commons()
             .join(
                 "recent changes",
-                Math.max(LEAST_ROOM_BYTES, ledger.cache().nodeBytes() / CACHE_BYTES_PER_BYTE),
+                Math.max(
+                    ledger.cache().budget().buffer(LEAST_ROOM_BYTES),
+                    ledger.cache().nodeBytes() / CACHE_BYTES_PER_BYTE),
                 loop);
     this.expiry = new Alarm(loop, this::expire);
   }

@@ -245,7 +245,7 @@ final class Listing {
       noteNoRoom(copy);
       return false;
     }
-    if (search == null && check(copy)) {
+    if ((search == null || copy.unloadedWeight() > 0) && check(copy)) {
       return true;
     }
     Conversation document = ledger.documents().of(copy);
@@ -309,6 +309,7 @@ final class Listing {
     if (paused) {
       return true;
     }
+    var _ = ledger.documents().of(copy); // Even one that is known not to fit whole.
     try {
       checking = ledger.documents().advance(copy);
       return checking;

@@ -73,7 +73,7 @@ public final class Junction {
   private final Map<Long, Crossing> byNumber = new LinkedHashMap<>();
   private final Map<String, Crossing> byPeer = new HashMap<>();
   private final Set<String> loggedMembers = new HashSet<>();
-  private final Requests.Kept kept = new Requests.Kept();
+  private final Requests.Kept kept;
   private long termNumber;
   private long connections;
   private boolean recovered;
@@ -91,6 +91,7 @@ public final class Junction {
       IntSupplier ownGatherMillis,
       Consumer<String> meet) {
     this.term = term;
+    this.kept = new Requests.Kept(term);
     this.signerGate = signerGate;
     this.time = time;
     this.links = links;

@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.lattice.document.Names;
+import org.lattice.domain.budget.Commons;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.link.Interest;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.FederationProto.Answer;
@@ -40,7 +42,12 @@ final class Requests {
 
   /** Of all peers' submissions. */
   static final class Kept {
+    private final Commons.Stake stake;
     private long bytes;
+
+    Kept(LeaderTerm term) {
+      stake = term.buffer("kept submissions", SHARED_BYTES);
+    }
   }
 
   Requests(Loop loop, Kept all) {
@@ -93,7 +100,7 @@ final class Requests {
     for (SubmittedDelta delta : submission.getDeltasList()) {
       interest.add(Interest.hash(delta.getConversation()));
     }
-    long most = Math.max(SURE_BYTES, (SHARED_BYTES - all.bytes) / 3);
+    long most = Math.max(SURE_BYTES, (all.stake.mostBytes() - all.bytes) / 3);
     if (submittedBytes + submission.getSerializedSize() <= most) {
       submitted.add(new Submitted(loop.nanos(), submission));
       count(submission.getSerializedSize());
@@ -108,6 +115,7 @@ final class Requests {
   private void count(int bytes) {
     submittedBytes += bytes;
     all.bytes += bytes;
+    all.stake.holds(all.bytes);
   }
 
   void forgetSubmittedBefore(long nanos) {

@@ -40,6 +40,6 @@ record LeaderParts(
 
   /** A leader calls it once. */
   FetchParts fetching() {
-    return new FetchParts(new WaitingHistory(term.loop().meters()), signerGate, time, background);
+    return new FetchParts(new WaitingHistory(term), signerGate, time, background);
   }
 }

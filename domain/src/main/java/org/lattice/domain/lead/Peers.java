@@ -103,7 +103,14 @@ final class Peers implements Outside, Links.Handler {
     this.gatherMillis = parts.publishing().gatherMillis();
 
     this.links =
-        new Links(term.loop(), environment.relays(), keyring, background, spareCores, this);
+        new Links(
+            term.loop(),
+            environment.relays(),
+            keyring,
+            background,
+            spareCores,
+            term.buffer("credit", Links.LENT_BYTES),
+            this);
     this.recovery = new Recovery(term, fetching, links, this::hasReportedToShards);
     this.audiences = new Audiences(term, keyring, links);
     this.fellows =

@@ -41,9 +41,12 @@ public final class Auditor implements Ledger.Listener {
       return false;
     }
     ConversationCopy copy = ledger.conversation(due.getFirst());
+    if (!ledger.documents().mayAdvance(copy, later)) {
+      return false;
+    }
     try {
       // The tail is left to become a block, which is cheaper to check.
-      if (ledger.documents().of(copy).version() < copy.storedVersion()
+      if (copy.version() - copy.unchecked() < copy.storedVersion()
           && ledger.documents().advance(copy)) {
         return true;
       }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Commons;
-import org.lattice.domain.budget.LastUsed;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -75,10 +74,7 @@ public final class ConversationCache {
   private final Restores restores;
   private final Loads loads;
   private final Commons.Stake stake;
-
-  /** For the last of the large ones, while it takes the cache past its size. */
-  private final LastUsed.Place inUse;
-
+  private final LargeDocuments residents;
   private final Alarm tidy;
   private final DocumentSaver saver;
   private final BlockBuilder builder;
@@ -106,16 +102,14 @@ public final class ConversationCache {
             settings.budget(),
             settings.commons().join("outbox", settings.budget().outbox().totalBytes(), loop));
     this.stake = settings.commons().join("cache", settings.cacheBytes(), loop);
-    this.inUse =
-        settings
-            .commons()
-            .lastUsed("cache", settings.cacheBytes() / 2)
-            .place(loop, this::unloadLarge);
     this.loads = new Loads(loop, settings.commons(), "cache");
     this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
     this.builder = new BlockBuilder(loop, aside);
     this.saver = new DocumentSaver(loop, aside, settings, this::write);
+    this.residents =
+        new LargeDocuments(
+            loop, settings.commons().residence(settings.cacheBytes()), saver, this::unload);
   }
 
   /**
@@ -148,7 +142,7 @@ public final class ConversationCache {
     return outboxShares;
   }
 
-  Budget budget() {
+  public Budget budget() {
     return settings.budget();
   }
 
@@ -166,18 +160,68 @@ public final class ConversationCache {
   }
 
   /**
-   * Whether the host may take an author's delta now, as far as loading its document goes. Another
+   * As {@link #hasRoomFor}, at the pace at which an author may have documents loaded. Another
    * domain has one pace, since it can name any number of authors.
    */
   public boolean mayLoad(ConversationCopy copy, String author) {
-    if (copy.document != null) {
-      return true;
+    boolean room = hasRoomFor(copy);
+    if (!room || copy.document != null) {
+      return room;
     }
     String domain = Names.domainOf(author);
     return loads.take(domain.equals(settings.domain()) ? author : domain, copy.unloadedWeight());
   }
 
-  /** Keeps a copy and its document in memory. */
+  /**
+   * Whether the document may be loaded or checked now. Ask before each step of work on it. After a
+   * no, the node makes room for as long as the caller keeps asking.
+   */
+  public boolean hasRoomFor(ConversationCopy copy) {
+    return residents.admits(copy, false);
+  }
+
+  /** After a no, {@code later} is run when it is time to ask again. */
+  public boolean hasRoomFor(ConversationCopy copy, Runnable later) {
+    return orLater(hasRoomFor(copy), later);
+  }
+
+  /** For the log, which all of the shard's work waits for. */
+  boolean hasRoomToApply(ConversationCopy copy, Runnable later) {
+    return orLater(residents.admits(copy, true), later);
+  }
+
+  boolean hasRoomToGrow(Runnable later) {
+    return orLater(!residents.isOverrun(), later);
+  }
+
+  private boolean orLater(boolean now, Runnable later) {
+    if (!now) {
+      loop.schedule(LargeDocuments.LOOK_NANOS, later);
+    }
+    return now;
+  }
+
+  /** What using a document would bring into memory. Asking brings not even its copy. */
+  long unloadedWeight(String id) {
+    ConversationCopy copy = copies.get(id);
+    if (copy != null) {
+      return copy.unloadedWeight();
+    }
+    byte[] row = store.holds(id) ? store.get(Keys.CONVERSATION.of(id)) : null;
+    return row == null ? 0 : Stored.parse(ConversationRow.parser(), row).getDocumentWeight();
+  }
+
+  void useDocument(ConversationCopy copy) {
+    residents.use(copy);
+  }
+
+  /** Whether some accounts are charged for a pinned copy's document, which then stays in memory. */
+  public void setCharged(ConversationCopy copy, boolean charged) {
+    copy.charged = charged;
+    residents.count(copy);
+  }
+
+  /** Keeps a copy in memory, and its document too unless that is large. */
   public void pin(ConversationCopy copy) {
     copy.pin();
     weigh(copy);
@@ -261,13 +305,8 @@ public final class ConversationCache {
     }
     weight += now - copy.countedWeight;
     copy.countedWeight = now;
-    boolean exceeded = stake.isExceededBy(weight);
-    if (!exceeded || large.isEmpty()) {
-      inUse.use(0);
-    } else if (copy.equals(large.getLast())) {
-      inUse.use(now);
-    }
-    if (exceeded && (large.size() > 1 || isCrowded())) {
+    residents.count(copy);
+    if (stake.isExceededBy(weight) && (large.size() > 1 || isCrowded())) {
       tidy.within(MILLI);
     }
   }
@@ -480,24 +519,18 @@ public final class ConversationCache {
 
   /**
    * Large documents go first, even those of copies that must stay, so that they push out nobody's
-   * small ones and cannot arrive faster than they leave. The one in use stays, whatever its size,
-   * until other shards need the room for theirs.
+   * small ones. The last and those in use stay, until the node needs the room for others.
    */
   private void unloadLarge() {
-    int staying = inUse.isDisplaced() ? 0 : 1;
-    if (large.size() > staying && weight > stake.mostBytes()) {
-      for (ConversationCopy copy : List.copyOf(large).subList(0, large.size() - staying)) {
+    if (large.size() > 1 && weight > stake.mostBytes()) {
+      for (ConversationCopy copy : List.copyOf(large).subList(0, large.size() - 1)) {
         if (weight <= stake.mostBytes()) {
           break;
         }
-        saver.keepBeforeUnloading(copy);
-        if (!copy.saving) {
+        if (!residents.isInUse(copy) && saver.keepBeforeUnloading(copy) && !copy.saving) {
           unload(copy);
         }
       }
-    }
-    if (large.isEmpty() || weight <= stake.mostBytes()) {
-      inUse.use(0);
     }
   }
 
@@ -509,6 +542,11 @@ public final class ConversationCache {
   }
 
   private void unload(ConversationCopy copy) {
+    ConversationCopy.Reader reader = copy.reader();
+    if (reader != null && copy.document != null) {
+      reader.unloading();
+    }
+    residents.release(copy);
     copy.lastDocumentWeight = copy.documentWeight();
     copy.document = null;
     weigh(copy);
@@ -529,9 +567,14 @@ public final class ConversationCache {
         flush(List.of(copy));
       }
       boolean last = !due && !large.isEmpty() && copy.equals(large.getLast());
-      boolean needed = last || copy.pinned() || copy.dirty() || !copy.outbox.isEmpty();
+      boolean needed =
+          last
+              || residents.isInUse(copy)
+              || copy.pinned()
+              || copy.dirty()
+              || !copy.outbox.isEmpty();
       if (!needed && !copy.used) {
-        keepDocument(copy);
+        needed = !saver.keep(copy, false);
       }
       needed |= copy.saving;
       progressed |= due || !needed;
@@ -544,9 +587,7 @@ public final class ConversationCache {
         large.remove(copy);
         weight -= copy.countedWeight;
         stake.holds(weight);
-        if (large.isEmpty()) {
-          inUse.use(0);
-        }
+        residents.release(copy);
       }
     }
     return progressed;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
+import org.lattice.domain.budget.Residence;
 import org.lattice.domain.proto.LedgerProto.BeforeLoan;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Stop;
@@ -98,6 +99,12 @@ public final class ConversationCopy {
   // This node's own.
   @Nullable Conversation document;
 
+  /** While a large document waits to be loaded, or is in memory and not {@link #charged}. */
+  Residence.@Nullable Place place;
+
+  /** The document counts against accounts that have it open. */
+  boolean charged;
+
   final LastHashes lastHashes = new LastHashes();
   final LastOwnDeltas lastOwnDeltas = new LastOwnDeltas();
 
@@ -142,6 +149,9 @@ public final class ConversationCopy {
 
     /** The document takes more or less memory, at the same version. */
     void reweigh();
+
+    /** The document is about to leave memory, since no account is charged for it. */
+    void unloading();
 
     /** Whether someone has had it open for long enough that the host holds nothing back. */
     boolean isWatched();

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Save;
 import org.lattice.domain.budget.Commons;
+import org.lattice.domain.budget.Loads;
+import org.lattice.domain.budget.Tally;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
@@ -22,6 +24,7 @@ final class DocumentSaver {
   private static final long GAP_NANOS = 20 * SECOND;
   private static final int RUSH_VERSIONS = 2048;
   private static final int LEAST_WORK = 1 << 20;
+  private static final String NODE = "";
 
   private final ScopedLoop loop;
   private final Worker aside;
@@ -31,6 +34,7 @@ final class DocumentSaver {
   private final long mostWaitingWeight;
 
   private final Commons.Stake stake;
+  private final Tally heavySaves;
   private final BiConsumer<ConversationCopy, Store.Batch> write;
 
   /** Their documents could not be encoded, so a load plays the history since the last that was. */
@@ -49,6 +53,7 @@ final class DocumentSaver {
     this.mostBulk = settings.budget().shownBulkBytes();
     this.mostWaitingWeight = settings.cacheBytes() / 8;
     this.stake = settings.commons().join("saves", mostWaitingWeight, loop);
+    this.heavySaves = new Tally(loop, settings.commons(), "heavy saves", 1);
     this.write = write;
   }
 
@@ -66,26 +71,28 @@ final class DocumentSaver {
     }
   }
 
-  /** Starts to store the copy's document, if that saves enough work at the next load. */
-  void keep(ConversationCopy copy, boolean busy) {
+  /**
+   * Starts to store the copy's document, if that saves enough work at the next load. Returns false
+   * if that must wait, because the node is storing another heavy one.
+   */
+  boolean keep(ConversationCopy copy, boolean busy) {
     Conversation document = copy.document;
-    if (document != null && !copy.saving && isWorthStoring(document, copy)) {
-      save(copy, document, busy);
-    }
+    return document == null
+        || copy.saving
+        || !isWorthStoring(document, copy)
+        || save(copy, document, busy);
   }
 
-  /** A check may be under way, and would never end if each unloading undid its progress. */
-  void keepBeforeUnloading(ConversationCopy copy) {
+  /** As {@link #keep}. A check would never end if each unloading undid its progress. */
+  boolean keepBeforeUnloading(ConversationCopy copy) {
     Conversation document = copy.document;
     boolean checking =
         document != null
             && document.version() < copy.version
             && document.version() > copy.storedDocumentVersion;
-    if (document != null && checking && !copy.saving) {
-      save(copy, document, false);
-    } else {
-      keep(copy, false);
-    }
+    return (document != null && checking && !copy.saving)
+        ? save(copy, document, false)
+        : keep(copy, false);
   }
 
   /** On the loop, which it stops for as long as that takes. */
@@ -96,35 +103,48 @@ final class DocumentSaver {
     }
   }
 
-  private void save(ConversationCopy copy, Conversation document, boolean busy) {
-    if (document.bulk() <= mostBulk
-        && !unsavable.contains(copy.id())
-        && !loop.attempt(() -> start(copy, document, busy))) {
+  private boolean save(ConversationCopy copy, Conversation document, boolean busy) {
+    if (document.bulk() > mostBulk || unsavable.contains(copy.id())) {
+      return true;
+    }
+    boolean heavy = document.weight() > Math.max(mostWaitingWeight, Loads.LARGE_BYTES);
+    if (heavy && !heavySaves.take(NODE)) {
+      return false;
+    }
+    Runnable ended = heavy ? () -> heavySaves.release(NODE) : () -> {};
+    if (!loop.attempt(() -> start(copy, document, busy, ended))) {
+      ended.run();
       unsavable.add(copy.id());
     }
+    return true;
   }
 
-  private void start(ConversationCopy copy, Conversation document, boolean busy) {
+  private void start(ConversationCopy copy, Conversation document, boolean busy, Runnable ended) {
     Job job = new Job(copy, document, !busy);
     // A copy cannot leave memory until it is saved, so the loop must not outrun the worker.
     if (waitingWeight + stake.heldElsewhere() > mostWaitingWeight) {
       job.runHere();
+      ended.run();
       return;
     }
     long weight = document.weight();
     countWaiting(weight);
     copy.saving = true;
+    Runnable encoded =
+        () -> {
+          countWaiting(-weight);
+          copy.saving = false;
+          ended.run();
+        };
     aside.submit(
         job::encode,
         loop.guard(
             () -> {
-              countWaiting(-weight);
-              copy.saving = false;
+              encoded.run();
               job.store();
             }),
         failure -> {
-          countWaiting(-weight);
-          copy.saving = false;
+          encoded.run();
           unsavable.add(copy.id());
           loop.survive(failure);
         });
@@ -173,7 +193,7 @@ final class DocumentSaver {
     }
 
     void encode() {
-      byte[] saved = save.encode().toByteArray();
+      byte[] saved = save.encodeToArray();
       batch.put(Keys.DOCUMENT.of(copy.id()), saved);
       if (checkpoint != null) {
         batch.put(checkpoint, saved);

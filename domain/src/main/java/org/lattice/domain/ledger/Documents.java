@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.lattice.document.Conversation;
@@ -37,6 +38,11 @@ public final class Documents {
   private final Map<String, Boolean> readable = new LruMap<>(MOST_MEASURED);
 
   private final Map<String, Boolean> tooLarge = new LruMap<>(MOST_MEASURED);
+
+  /** By conversation, the version that a check had no room for. */
+  private final Map<String, Obstacle> obstacles = new LruMap<>(MOST_MEASURED);
+
+  private record Obstacle(long version, ByteString hash) {}
 
   /** A followed history failed a check. The command drops the bad part on every node. */
   public static final class FailedCheck extends Exception {
@@ -77,7 +83,10 @@ public final class Documents {
     this.signatures = signatures;
   }
 
-  /** The document as far as it has been checked. */
+  /**
+   * The document as far as it has been checked. Work that can wait asks {@link
+   * ConversationCache#hasRoomFor} first.
+   */
   public Conversation of(ConversationCopy copy) {
     Conversation document = copy.document;
     if (document == null) {
@@ -86,6 +95,7 @@ public final class Documents {
       document.watchWeight(() -> cache.reshaped(copy));
       cache.weigh(copy);
     }
+    cache.useDocument(copy);
     return document;
   }
 
@@ -114,10 +124,38 @@ public final class Documents {
     }
     return readable.computeIfAbsent(
         copy.id() + " " + copy.storedDocumentVersion,
-        _ -> {
-          byte[] saved = store.get(Keys.DOCUMENT.of(copy.id()));
-          return saved == null || budget.canRead(saved.length);
+        _ -> budget.canRead(storedBytes(store, copy.id())));
+  }
+
+  /** On any thread. It reads the document into the store's caches, but not into the heap. */
+  static int storedBytes(Store store, String conversation) {
+    byte[] key = Keys.DOCUMENT.of(conversation);
+    int[] bytes = {0};
+    store.scanSizes(
+        key,
+        Keys.next(key),
+        (_, size) -> {
+          bytes[0] = size;
+          return false;
         });
+    return bytes[0];
+  }
+
+  /** As {@link ConversationCache#hasRoomFor}, for work that begins with {@link #advance}. */
+  public boolean mayAdvance(ConversationCopy copy, Runnable later) {
+    return isNotWorthLoading(copy) || cache.hasRoomFor(copy, later);
+  }
+
+  private boolean isNotWorthLoading(ConversationCopy copy) {
+    Obstacle known = copy.document == null ? obstacles.get(copy.id()) : null;
+    return known != null
+        && known.version() <= copy.version
+        && histories.hashAt(copy, known.version()).equals(known.hash());
+  }
+
+  private void noteNoRoom(ConversationCopy copy, long version) {
+    tooLarge.put(copy.id(), true);
+    obstacles.put(copy.id(), new Obstacle(version, histories.hashAt(copy, version)));
   }
 
   /**
@@ -128,11 +166,14 @@ public final class Documents {
    */
   public boolean advance(ConversationCopy copy) throws FailedCheck {
     long mostBulk = cache.budget().shownBulkBytes();
-    if (!canLoad(copy) || of(copy).bulk() > mostBulk) {
-      tooLarge.put(copy.id(), true);
+    if (isNotWorthLoading(copy) || !canLoad(copy)) {
       throw new NoRoomException(copy.id());
     }
     Conversation document = of(copy);
+    if (document.bulk() > mostBulk) {
+      noteNoRoom(copy, document.version());
+      throw new NoRoomException(copy.id());
+    }
     long start = document.version();
     if (start == copy.version) {
       return false;
@@ -151,7 +192,7 @@ public final class Documents {
       document.limitBulk(mostBulk);
       replay(copy, document, firstStep(document, segment));
     } catch (NoRoomException e) {
-      tooLarge.put(copy.id(), true);
+      noteNoRoom(copy, document.version() + 1);
       throw e; // The document is whole, and the next try need not come this far again.
     } catch (BadHistoryException e) {
       if (document.version() != start) {
@@ -199,6 +240,7 @@ public final class Documents {
       Conversation document =
           saved == null ? Conversation.empty(copy.id()) : Conversation.load(Stored.wrap(saved));
       copy.storedDocumentWork = 0;
+      document.limitLooseBytes(cache.budget().looseBytes());
       // The log may hold more of that release's entries, and its rebases depended on earlier ones.
       document.rebaseAsSecondRelease(copy.hosted() && copy.storedFormat == 2);
       while (copy.hosted() && document.version() < copy.version) {

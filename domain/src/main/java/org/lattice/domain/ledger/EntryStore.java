@@ -70,6 +70,11 @@ final class EntryStore implements Store {
   }
 
   @Override
+  public void scanSizes(byte[] from, byte[] to, SizeVisitor visitor) {
+    reading(from).scanSizes(from, to, visitor);
+  }
+
+  @Override
   public void write(Batch batch) {
     if (!isApplying()) {
       store.write(batch);

@@ -127,6 +127,11 @@ final class HeldRows implements Store {
   }
 
   @Override
+  public void scanSizes(byte[] from, byte[] to, SizeVisitor visitor) {
+    all.scanSizes(from, to, (key, size) -> !holdsRow(key) || visitor.visit(key, size));
+  }
+
+  @Override
   public void write(Batch batch) {
     for (int i = 0; !whole && i < batch.size(); i++) {
       check(batch.key(i));
@@ -174,14 +179,14 @@ final class HeldRows implements Store {
   private byte @Nullable [] findOthers(byte[] from, Batch deletions) {
     AtomicReference<byte @Nullable []> next = new AtomicReference<>();
     long[] bytes = {0};
-    all.scan(
+    all.scanSizes(
         from,
         LAST_KEY,
-        (key, value) -> {
+        (key, size) -> {
           if (!holdsRow(key)) {
             deletions.delete(key);
           }
-          bytes[0] += BYTES_PER_ROW + (long) value.length;
+          bytes[0] += BYTES_PER_ROW + (long) size;
           if (bytes[0] >= SHED_BYTES_PER_STEP) {
             next.set(Keys.next(key));
           }

@@ -26,6 +26,9 @@ public final class Histories {
   private static final int RECENT_BLOCKS = 16;
   private static final int RECENT_BYTES = 4 << 20;
 
+  /** More shards than this divide what so many would keep of blocks and hashes. */
+  private static final int SHARDS_WITH_ALL = 2;
+
   final StoredBlocks blocks;
   private final Store store;
   private final Signers signers;
@@ -233,11 +236,16 @@ public final class Histories {
   }
 
   private void remember(Segment block) {
-    hashes.add(block);
+    hashes.add(block, ownPart(RecentHashes.MOST_BYTES));
     recent.addFirst(block);
     long bytes = recent.stream().mapToLong(Segment::entryBytes).sum();
-    while (recent.size() > RECENT_BLOCKS || bytes > RECENT_BYTES) {
+    long most = Math.clamp(block.entryBytes(), ownPart(RECENT_BYTES), RECENT_BYTES);
+    while (recent.size() > RECENT_BLOCKS || bytes > most) {
       bytes -= recent.removeLast().entryBytes();
     }
+  }
+
+  private long ownPart(long bytes) {
+    return Math.min(bytes, bytes * SHARDS_WITH_ALL / blocks.shardsOnNode());
   }
 }

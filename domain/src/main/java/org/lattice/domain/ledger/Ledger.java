@@ -151,13 +151,13 @@ public final class Ledger {
     this.hostClocks = new HostClocks(domain, store, keyring, signers, keyClock);
     this.hallmarks = new Hallmarks(store, () -> cache().restores().any());
     this.readAhead = new ReadAhead(loop, whole, this);
-    this.nextEntry = new NextEntry(readAhead);
     this.packer = new Packer(settings, loop, this.aside, store, this);
     StoredBlocks blocks = new StoredBlocks(store, loop, settings.commons(), packer::written);
     this.histories =
         new Histories(
             store, blocks, signers, hallmarks, new ServedBlocks(loop, settings.commons()));
     this.cache = new ConversationCache(settings, loop, aside, store, histories, settled);
+    this.nextEntry = new NextEntry(domain, readAhead, cache);
     this.documents =
         new Documents(store, cache, histories, requireNonNullElse(borrowed, signers.signatures()));
     this.twins = new Twins(domain, store, keyring, signers.signaturesForAnyThread());
@@ -187,7 +187,7 @@ public final class Ledger {
 
   /** Returns the split that this entry calls for, if any. The ledger must then be closed. */
   public @Nullable Split apply(long index, byte[] entry) {
-    Round round = Stored.parse(Round.parser(), entry);
+    Round round = nextEntry.take(index, entry);
     Stored.checkFormat(round.getFormat());
     if (round.getFormat() > format) {
       format = round.getFormat();

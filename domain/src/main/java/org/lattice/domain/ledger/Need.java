@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.platform.Store;
@@ -61,7 +62,11 @@ public record Need(String conversation, boolean document, @Nullable String addre
     }
     ConversationRow row = Stored.parse(ConversationRow.parser(), stored);
     if (address == null || takesPart(store, row, address, ownDomain)) {
-      var _ = store.get(Keys.DOCUMENT.of(conversation));
+      if (row.getDocumentWeight() < Loads.LARGE_BYTES) {
+        var _ = store.get(Keys.DOCUMENT.of(conversation));
+      } else {
+        var _ = Documents.storedBytes(store, conversation);
+      }
       // The first entries after the document may have their bases in its last block.
       var _ = HistoryCursor.read(store, conversation, Math.max(0, row.getDocumentVersion() - 1));
     }

@@ -16,7 +16,7 @@ import org.lattice.protocol.Segment;
  */
 final class RecentHashes {
   private static final int MOST_BLOCKS = 8192;
-  private static final int MOST_BYTES = 8 << 20;
+  static final int MOST_BYTES = 8 << 20;
 
   /** Smaller blocks are cheap to decode again, and would crowd out those that are not. */
   private static final int LEAST_ENTRY_BYTES = 8 << 10;
@@ -32,7 +32,7 @@ final class RecentHashes {
 
   private record Place(String conversation, long version) {}
 
-  void add(Segment segment) {
+  void add(Segment segment, long mostBytes) {
     Place place = new Place(segment.conversation(), segment.after());
     if (segment.entryBytes() < LEAST_ENTRY_BYTES || blocks.containsKey(place)) {
       return;
@@ -44,7 +44,7 @@ final class RecentHashes {
     blocks.put(place, Stored.wrap(hashes));
     oldestFirst.add(place);
     bytes += hashes.length;
-    while (blocks.size() > MOST_BLOCKS || bytes > MOST_BYTES) {
+    while (blocks.size() > MOST_BLOCKS || bytes > mostBytes) {
       bytes -= requireNonNull(blocks.remove(oldestFirst.remove())).size();
     }
   }

@@ -15,6 +15,7 @@ final class Retreat {
   /** Call it once the log entry's commands have been applied. */
   static void to(Ledger ledger, ConversationCopy copy, long kept) {
     Conversation document = Conversation.empty(copy.id());
+    document.limitLooseBytes(ledger.cache().budget().looseBytes());
     Members members = Members.NONE;
     copy.timeMillis = 0;
     while (document.version() < kept) {

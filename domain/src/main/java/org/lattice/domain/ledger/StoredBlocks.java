@@ -74,6 +74,10 @@ public final class StoredBlocks {
     this.written = written;
   }
 
+  int shardsOnNode() {
+    return stake.shards();
+  }
+
   /**
    * For any thread. The block with the entry after a version, and those that follow it in its row.
    * None if the store lacks it.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.Batcher;
@@ -41,6 +42,10 @@ public final class Links implements PeerChannels {
 
   private static final Parser<Envelope> ENVELOPES =
       DiscardUnknownFieldsParser.wrap(Envelope.parser());
+
+  /** The credit that a node lends to its busier peers. */
+  public static final long LENT_BYTES = Windows.LENT_BYTES;
+
   private static final int PROBES_PER_SECOND = 200;
   private static final int MOST_STRANGERS = 1024;
   private static final int MOST_WAITING_HELLOS = 4096;
@@ -65,7 +70,7 @@ public final class Links implements PeerChannels {
   private final Batcher flusher;
   private final Allowance logLines;
   private final Map<String, Link> links = new LinkedHashMap<>();
-  private final Windows windows = new Windows(links::size);
+  private final Windows windows;
   private final Map<String, Long> greetedNanos = new LruMap<>(MOST_STRANGERS);
   private final Map<String, Rejection> rejected = new LruMap<>(MOST_STRANGERS);
   private final List<Arrivals> claims = new ArrayList<>();
@@ -114,7 +119,9 @@ public final class Links implements PeerChannels {
       Keyring keyring,
       BackgroundWork background,
       List<Worker> spareCores,
+      Commons.Stake credit,
       Handler handler) {
+    this.windows = new Windows(links::size, credit);
     this.domain = keyring.own().domain();
     this.loop = loop;
     this.background = background;

@@ -78,7 +78,9 @@ public final class Exchange {
 
   private void fromMember(String peer, Cursors cursors) {
     ConversationCopy copy = ledger.conversation(cursors.getConversation());
-    if (copy.version() == 0 || copy.members().readable(peer, copy.version()) < copy.version()) {
+    if (copy.version() == 0
+        || copy.members().readable(peer, copy.version()) < copy.version()
+        || !ledger.cache().hasRoomFor(copy)) {
       return;
     }
     Conversation document = ledger.documents().of(copy);
@@ -94,6 +96,9 @@ public final class Exchange {
     ConversationCopy copy = ledger.conversation(cursors.getConversation());
     if (!copy.hosted()) {
       send(copy.host(), cursors.getConversation(), cursors.getCursorsList());
+      return;
+    }
+    if (!ledger.cache().hasRoomFor(copy)) {
       return;
     }
     for (String member : ledger.documents().of(copy).domains()) {

@@ -107,6 +107,9 @@ final class UnsavedWriter {
   /** Does one step of the work. */
   void prepare(Delta next) {
     ConversationCopy copy = ledger.conversation(conversation);
+    if (!ledger.cache().hasRoomFor(copy)) {
+      return;
+    }
     long base = next.baseVersion();
     if (last == null) {
       compare(copy, next);

@@ -48,6 +48,9 @@ final class Fanout {
       return false;
     }
     ConversationCopy copy = ledger.conversation(due.getConversation());
+    if (!ledger.cache().hasRoomFor(copy)) {
+      return true;
+    }
     if (checking && ledger.documents().advance(copy)) {
       return true;
     }

@@ -19,7 +19,8 @@ final class Playback {
   private final Conversation document;
   private long startVersion;
 
-  Playback(Conversation document) {
+  Playback(Conversation document, long looseBytes) {
+    document.limitLooseBytes(looseBytes);
     this.document = document;
     this.startVersion = document.version();
   }
@@ -34,6 +35,10 @@ final class Playback {
 
   long weight() {
     return document.weight();
+  }
+
+  long bulk() {
+    return document.bulk();
   }
 
   FrozenConversation freeze() {
@@ -51,7 +56,7 @@ final class Playback {
     }
     Store.Batch checkpoint = new Store.Batch();
     if (Checkpoints.isDue(document, startVersion)) {
-      checkpoint.put(Checkpoints.key(document), document.save().toByteArray());
+      checkpoint.put(Checkpoints.key(document), document.startSave(false).encodeToArray());
       startVersion = document.version();
     }
     return checkpoint;

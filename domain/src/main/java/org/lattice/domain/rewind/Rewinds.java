@@ -11,9 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.NoRoomException;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.LastUsed;
+import org.lattice.domain.budget.Loads;
+import org.lattice.domain.budget.Tally;
 import org.lattice.domain.budget.Workplaces;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Checkpoints;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
@@ -34,19 +39,25 @@ public final class Rewinds {
 
   private static final int BLOCKS_PER_STEP = 8;
   private static final int NEARBY_VERSIONS = 8192;
+  private static final String NODE = "";
   private static final long KEEP_NANOS = 30 * SECOND;
 
   private final Ledger ledger;
   private final PendingCalls calls;
   private final Alarm forget;
   private final Workplaces<Aside> turns = new Workplaces<>(MOST_AT_ONCE);
+  private final Tally unpaid;
   private final LastUsed.Place kept;
   private @Nullable Playback last;
+
+  /** Whose playback has the node's one place in {@link #unpaid}. */
+  private @Nullable Aside unpaidCaller;
 
   public Rewinds(Loop loop, Ledger ledger, PendingCalls calls) {
     this.ledger = ledger;
     this.calls = calls;
     this.forget = new Alarm(loop, this::dropLast);
+    this.unpaid = new Tally(loop, ledger.cache().commons(), "heavy rewinds", 1);
     this.kept =
         ledger
             .cache()
@@ -68,8 +79,28 @@ public final class Rewinds {
         () -> {
           CompletableFuture<Void> sameStore = calls.start();
           sameStore.complete(null);
-          return sameStore.thenCompose(_ -> rewind(conversation, version, hash, aside));
+          return sameStore
+              .thenCompose(_ -> rewind(conversation, version, hash, aside))
+              .whenComplete((_, _) -> ended(aside));
         });
+  }
+
+  /** A caller is charged for the document as it is now, and it may have been far heavier. */
+  private void checkRoom(ConversationCopy copy, long weight, Aside caller) {
+    if (weight > 2 * Math.max(Loads.LARGE_BYTES, copy.documentWeight())
+        && !caller.equals(unpaidCaller)) {
+      if (!unpaid.take(NODE)) {
+        throw new UnavailableException("this node's memory for earlier versions is full");
+      }
+      unpaidCaller = caller;
+    }
+  }
+
+  private void ended(Aside caller) {
+    if (caller.equals(unpaidCaller)) {
+      unpaidCaller = null;
+      unpaid.release(NODE);
+    }
   }
 
   private CompletableFuture<FrozenConversation> rewind(
@@ -110,8 +141,21 @@ public final class Rewinds {
     }
     ConversationCopy copy = ledger.conversation(conversation);
     Optional<ByteString> saved = Checkpoints.before(ledger, copy, version);
+    long bytes = saved.map(ByteString::size).orElse(0);
+    Budget budget = ledger.cache().budget();
+    if (!budget.canRead(bytes)) {
+      throw tooLarge(conversation);
+    }
+    checkRoom(copy, bytes, aside);
     return aside.run(
-        () -> new Playback(saved.map(Conversation::load).orElse(Conversation.empty(conversation))));
+        () ->
+            new Playback(
+                saved.map(Conversation::load).orElse(Conversation.empty(conversation)),
+                budget.looseBytes()));
+  }
+
+  private static UnavailableException tooLarge(String conversation) {
+    return new UnavailableException(String.valueOf(new NoRoomException(conversation).getMessage()));
   }
 
   /** Stores what the last stretch left, and plays the next. */
@@ -128,7 +172,10 @@ public final class Rewinds {
               ConversationCopy copy = ledger.conversation(playback.conversation());
               if (copy.version() < target) {
                 result.completeExceptionally(HeldVersions.historyCut());
+              } else if (playback.bulk() > ledger.cache().budget().shownBulkBytes()) {
+                result.completeExceptionally(tooLarge(copy.id()));
               } else {
+                checkRoom(copy, playback.weight(), aside);
                 result.complete(blocks(copy, playback.version(), target));
               }
             })

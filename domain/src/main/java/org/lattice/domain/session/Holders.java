@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.budget.Pool;
+import org.lattice.domain.ledger.ConversationCache;
 import org.lattice.domain.ledger.ConversationCopy;
 
 /**
@@ -24,6 +25,7 @@ final class Holders {
   private static final int LEAST_USES = 2;
 
   private final Pool pool;
+  private final ConversationCache cache;
   private final ConversationCopy copy;
   private final BiConsumer<String, String> dismiss;
   private final Map<String, Holder> holders = new LinkedHashMap<>(2);
@@ -41,8 +43,13 @@ final class Holders {
   }
 
   /** {@code dismiss} ends all of an account's uses, for a reason. */
-  Holders(Pool pool, ConversationCopy copy, BiConsumer<String, String> dismiss) {
+  Holders(
+      Pool pool,
+      ConversationCache cache,
+      ConversationCopy copy,
+      BiConsumer<String, String> dismiss) {
     this.pool = pool;
+    this.cache = cache;
     this.copy = copy;
     this.dismiss = dismiss;
   }
@@ -71,6 +78,7 @@ final class Holders {
     if (holder == null) {
       holder = new Holder(pool.claim(account, reason -> dismiss.accept(account, reason)));
       holders.put(account, holder);
+      cache.setCharged(copy, true);
       reweigh();
     }
     holder.uses++;
@@ -81,6 +89,7 @@ final class Holders {
     Holder holder = holders.get(account);
     if (holder != null && --holder.uses == 0) {
       holders.remove(account);
+      cache.setCharged(copy, !holders.isEmpty());
       holder.claim.set(0);
       reweigh();
     } else if (holder != null) {

@@ -99,7 +99,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     this.copy = copy;
     this.submissions = new Submissions(parts, limits.quotas(), this);
     this.admission = new Admission(parts, this);
-    this.holders = new Holders(limits.openDocuments(), copy, this::turnAway);
+    this.holders = new Holders(limits.openDocuments(), ledger.cache(), copy, this::turnAway);
     this.housekeeping = new Alarm(parts.loop(), this::keepHouse);
     this.status = owner.status(copy, copy.version());
     ledger.cache().pin(copy);
@@ -359,6 +359,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       working = false;
       return false;
     }
+    if (!ledger.documents().mayAdvance(copy, this::work)) {
+      return false;
+    }
     if (!holders.isEmpty() && !holders.mayLoad(limits.loads())) {
       parts.loop().schedule(LOAD_PAUSE_NANOS, this::work);
       return false;
@@ -371,6 +374,12 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   @Override
   public void reweigh() {
     holders.reweigh();
+  }
+
+  @Override
+  public void unloading() {
+    logChecked();
+    shown = -1;
   }
 
   private boolean isLargeAndUnloaded() {
@@ -513,12 +522,16 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     ledger.cache().unpin(copy);
     copy.setReader(null);
     owner.closed(copy);
+    logChecked();
+    ledger.cache().keepDocument(copy);
+  }
+
+  private void logChecked() {
     if (!copy.hosted() && shown > copy.checked() && document() != null) {
       // No later check by another node may now cut what was shown here.
       parts
           .leadership()
           .send(Command.newBuilder().setConversation(copy.id()).setChecked(shown).build());
     }
-    ledger.cache().keepDocument(copy);
   }
 }

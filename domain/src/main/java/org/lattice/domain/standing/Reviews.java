@@ -61,11 +61,13 @@ final class Reviews implements Standings.Table {
 
   @Override
   public boolean isAtHand(Runnable later) {
-    List<byte[]> keys = ledger.readAhead().isOn() ? nextKeys() : List.of();
-    return keys.isEmpty()
-        || ledger
-            .readAhead()
-            .has(Need.document(conversation(keys.getFirst())), ReadAhead.Haste.BULK, later);
+    List<byte[]> keys = nextKeys();
+    if (keys.isEmpty()) {
+      return true;
+    }
+    String id = conversation(keys.getFirst());
+    return ledger.readAhead().has(Need.document(id), ReadAhead.Haste.BULK, later)
+        && ledger.documents().mayAdvance(ledger.cache().glance(id), later);
   }
 
   @Override

@@ -19,8 +19,8 @@ final class RecentHashesTest {
       history.type("ann@a.test", "x".repeat(1000));
     }
     RecentHashes hashes = new RecentHashes();
-    hashes.add(history.segment(1, 11));
-    hashes.add(history.segment(21, 31));
+    hashes.add(history.segment(1, 11), RecentHashes.MOST_BYTES);
+    hashes.add(history.segment(21, 31), RecentHashes.MOST_BYTES);
 
     for (long version = 0; version <= 31; version++) {
       boolean kept = (version >= 1 && version < 11) || (version >= 21 && version < 31);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.NoRelay;
+import org.lattice.domain.budget.Commons;
 import org.lattice.platform.Loop;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.proto.FederationProto.Header;
@@ -37,7 +38,7 @@ class PeerConnectionTest {
             delays,
             new Patience(delays),
             new Routes("peer", List.of(new NoRelay()), loop.nanos()),
-            new Windows(() -> 200),
+            new Windows(() -> 200, Commons.whole(Windows.LENT_BYTES)),
             loop.meters().counter("resent", ""),
             this);
     final List<String> packets = new ArrayList<>();

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.lattice.document.FrozenConversation;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
@@ -123,6 +124,12 @@ record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ti
                     : reads()
                         .changes(conversation(), version, 0)
                         .thenCompose(_ -> takeMemory(copiesDocument)));
+  }
+
+  /** It is in memory already, so it cannot wait, and may be heavier than the present one. */
+  FrozenConversation takeMemoryForEarlier(FrozenConversation earlier) {
+    ticket.raiseTo(Costs.atLeast(0, earlier.weight()));
+    return earlier;
   }
 
   /** Makes a response off the loop, from values that no longer change. */

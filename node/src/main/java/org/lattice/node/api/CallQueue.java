@@ -98,6 +98,7 @@ final class CallQueue {
     private final boolean reads;
     private final Pool.Claim memory;
     private final Pool.Claim lastingMemory;
+    private long claimedBytes;
     private boolean finished;
 
     Ticket(String account, boolean reads) {
@@ -136,6 +137,17 @@ final class CallQueue {
       return toAnswer.join(account, () -> finished ? "the call has ended" : claim(cost.get()));
     }
 
+    /** For a call that turns out to need far more than it took. It gets that now, or 503. */
+    void raiseTo(long bytes) {
+      if (!finished && bytes > 2 * claimedBytes) {
+        memory.set(0);
+        String refusal = claim(new Cost(bytes, 0));
+        if (refusal != null) {
+          throw HttpException.unavailable(refusal);
+        }
+      }
+    }
+
     private @Nullable String begin(Supplier<Cost> cost) {
       Cost due = cost.get();
       if (reads && !reading.take(account)) {
@@ -157,7 +169,8 @@ final class CallQueue {
         refusal = LOADING;
       }
       if (refusal == null) {
-        memory.set(cost.bytes());
+        claimedBytes = cost.bytes();
+        memory.set(claimedBytes);
         lastingMemory.set(cost.lasting() ? cost.bytes() : 0);
       }
       return refusal;

@@ -110,7 +110,7 @@ final class Costs {
   }
 
   /** A weight can count the content twice, and so be more than a busy node ever has room for. */
-  private static long atLeast(long bytes, long weight) {
+  static long atLeast(long bytes, long weight) {
     return Math.max(bytes, Math.min(weight, Limits.CONVERSATION_BYTES));
   }
 }

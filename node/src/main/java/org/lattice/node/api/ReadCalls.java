@@ -239,7 +239,8 @@ final class ReadCalls {
     }
     Aside aside = new OnRenderer(call.server().renderer(), call.address());
     return call.takeMemoryFor(version.getAsLong(), true)
-        .thenCompose(_ -> call.reads().at(call.conversation(), version.getAsLong(), aside));
+        .thenCompose(_ -> call.reads().at(call.conversation(), version.getAsLong(), aside))
+        .thenApply(call::takeMemoryForEarlier);
   }
 
   /** If the memory must be waited for, the document is read again. */

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.DurableStore;
@@ -158,6 +159,16 @@ final class RocksStore implements DurableStore {
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
+    walk(from, to, rows -> visitor.visit(rows.key(), rows.value()));
+  }
+
+  @Override
+  public void scanSizes(byte[] from, byte[] to, SizeVisitor visitor) {
+    byte[] start = new byte[1]; // RocksDB copies what fits, and returns the whole size.
+    walk(from, to, rows -> visitor.visit(rows.key(), rows.value(start)));
+  }
+
+  private void walk(byte[] from, byte[] to, Predicate<RocksIterator> visitor) {
     call(
         db -> {
           // The bound keeps RocksDB from walking through deleted rows beyond the range.
@@ -168,11 +179,12 @@ final class RocksStore implements DurableStore {
         });
   }
 
-  private static boolean visit(Database db, ReadOptions options, byte[] from, Visitor visitor)
+  private static boolean visit(
+      Database db, ReadOptions options, byte[] from, Predicate<RocksIterator> visitor)
       throws RocksDBException {
     try (RocksIterator rows = db.rocks.newIterator(options)) {
       for (rows.seek(from); rows.isValid(); rows.next()) {
-        if (!visitor.visit(rows.key(), rows.value())) {
+        if (!visitor.test(rows)) {
           return false;
         }
       }

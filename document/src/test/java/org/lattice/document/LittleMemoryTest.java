@@ -1,0 +1,98 @@
+package org.lattice.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.lattice.document.Host.ALICE;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.openjdk.jol.info.GraphStats;
+
+/** The host's document is short of memory. Its follower's is not, and must stay the same. */
+final class LittleMemoryTest {
+  private static final int LOOSE_BYTES = 256 << 10;
+  private static final int MESSAGES = 100;
+
+  private final Host host = Host.withText("");
+
+  LittleMemoryTest() throws Exception {
+    host.conversation.limitLooseBytes(LOOSE_BYTES);
+  }
+
+  @Test
+  void aStyleOnEachCharacterTakesLessThanItsBulkEvenOnceRead() throws Exception {
+    post(1000, i -> Integer.toHexString(i % 16));
+    host.conversation.messages().forEach(message -> host.conversation.text(message.id()));
+
+    assertThat(heapOf(host.conversation)).isLessThan(host.conversation.bulk());
+    assertThat(host.conversation.content()).isEqualTo(host.follower.content());
+  }
+
+  @Test
+  void longAttributesAreStoredAndKeptOnce() throws Exception {
+    post(20, i -> i + "x".repeat(2000));
+    long most = host.conversation.bulk() * 5 / 4;
+
+    Save save = host.conversation.startSave(true);
+    var saved = save.encode();
+    save.finish();
+
+    assertThat((long) saved.size()).isLessThan(most);
+    assertThat(heapOf(host.conversation)).isLessThan(most);
+    assertThat(Conversation.load(saved).content()).isEqualTo(host.follower.content());
+  }
+
+  @Test
+  void packingBetweenEditsAndDuringSavesChangesNoRebase() throws Exception {
+    post(300, i -> Integer.toHexString(i % 16));
+    host.conversation.limitLooseBytes(0);
+    long first = host.conversation.version();
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      Save save = host.conversation.startSave(round % 2 == 0);
+      for (int i = 0; i < 50; i++) {
+        int at = random.nextInt(250);
+        Step step =
+            random.nextBoolean()
+                ? Host.insert(at, "y".repeat(200))
+                : new Step.Format(at, 20, Attributes.of("n", Integer.toString(i)));
+        long base = random.nextLong(first, host.conversation.version() + 1);
+        var _ =
+            host.order(
+                host.deltaAt(base, ALICE, new Op.Edit(2 + random.nextInt(4), List.of(step))));
+      }
+      var _ = save.encode();
+      save.finish();
+      assertThat(host.conversation.content()).isEqualTo(host.follower.content());
+    }
+  }
+
+  @Test
+  void aMessageGainsNoMoreStylesThanCouldBeUnpacked() throws Exception {
+    host.conversation.limitBulk(1 << 20);
+    var _ = host.submit(ALICE, Host.edit(Host.insert(0, "x".repeat(30_000))));
+    Attributes style = Attributes.of("c", "1");
+    var _ = host.submit(ALICE, Host.edit(new Step.Format(0, 10_000, style)));
+
+    assertThatThrownBy(() -> host.submit(ALICE, Host.edit(new Step.Format(10_000, 10_000, style))))
+        .isInstanceOf(NoRoomException.class);
+    var _ = host.submit(ALICE, Host.edit(Host.insert(0, "plain text still fits")));
+  }
+
+  private void post(int characters, IntFunction<String> value) throws Exception {
+    List<Step> steps =
+        IntStream.range(0, characters)
+            .<Step>mapToObj(i -> new Step.Insert(0, "x", Attributes.of("c", value.apply(i))))
+            .toList();
+    for (int id = 2; id < 2 + MESSAGES; id++) {
+      var _ = host.submit(ALICE, new Op.AddMessage(id, 0), new Op.Edit(id, steps));
+    }
+  }
+
+  private static long heapOf(Conversation document) {
+    return GraphStats.parseInstance(document).totalSize();
+  }
+}
