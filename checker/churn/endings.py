@@ -12,15 +12,18 @@ from checker.churn.domain import Domain
 from checker.churn.holder import Holder
 from checker.churn.timeline import Timeline
 
-ENDING_ALL = ("new_password", "two_changes", "one_password_twice", "repeat", "disable")
-WAYS = (*ENDING_ALL, "own_password", "revoke", "sign_out")
+WAYS = ("new_password", "two_changes", "own_password", "disable", "revoke", "sign_out")
+WITH_ONE_PASSWORD = ("one_password_twice", "repeat")
+ENDING_ALL = ("new_password", "two_changes", "disable", *WITH_ONE_PASSWORD)
 
 
-async def end_tokens(domain: Domain, random: Random, log: TextIO, timeline: Timeline) -> list[str]:
+async def end_tokens(
+    domain: Domain, ways: tuple[str, ...], random: Random, log: TextIO, timeline: Timeline
+) -> list[str]:
     """Returns the conversations in which the tokens' holders wrote."""
     holders: list[Holder] = []
     while timeline.goes_on():
-        ending = _Ending(domain, random.choice(WAYS), random, log)
+        ending = _Ending(domain, random.choice(ways), random, log)
         with suppress(OSError):  # The node that was asked is out: the token may or may not last.
             await ending.play()
         for holder in ending.holders:

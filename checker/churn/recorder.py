@@ -15,7 +15,7 @@ from checker.churn.browser import Browser
 from checker.churn.crowd import Bystander
 from checker.churn.domain import Domain
 from checker.churn.editor import Account, Editor, Room, write
-from checker.churn.endings import end_tokens
+from checker.churn.endings import WAYS, WITH_ONE_PASSWORD, end_tokens
 from checker.churn.program import Program
 from checker.churn.timeline import Timeline
 from checker.churn.typist import Typist
@@ -24,7 +24,7 @@ from checker.delta import domain_of, host_of
 ANSWER_DEADLINE_S = 120
 CONVERGE_S = 5
 CROWD = 300
-ENDINGS_AT_ONCE = 3
+ENDINGS_AT_ONCE = (WAYS, WAYS, WAYS, WITH_ONE_PASSWORD)
 
 
 async def record_churn(domains: list[Domain], folder: Path, timeline: Timeline, seed: int) -> None:
@@ -45,9 +45,11 @@ async def record_churn(domains: list[Domain], folder: Path, timeline: Timeline, 
             for n in range(CROWD)
         ]
         endings = [
-            asyncio.create_task(end_tokens(it, Random(f"{seed}/{it.name}/{n}"), log, timeline))
+            asyncio.create_task(
+                end_tokens(it, ways, Random(f"{seed}/{it.name}/{n}"), log, timeline)
+            )
             for it in domains
-            for n in range(ENDINGS_AT_ONCE)
+            for n, ways in enumerate(ENDINGS_AT_ONCE)
         ]
         programs = [
             loop.run_in_executor(None, Program(account, room, Random(f"{seed}/{n}")).run)
