@@ -73,7 +73,7 @@ The case now waits until both other logs are cut. What it then requires is uncha
 | `override_before_going_back` | Either release runs on after the other's `proceed-without`, and the excused node returns. |
 
 A further script filled one disk or all during an upload, a split, packing, a move and a drain. In two runs no node ended, and all served again once there was room. In the second, the drain finished too.
-But it never reached its last comparison of every post and file, and its timing of the faults is unsteady, so it is not among the cases.
+But it never reached its last comparison of every post and file, and its timing of the faults is unsteady, so it is not among the cases. [A later one](tests-that-were-changed.md#full-disks) is.
 
 None found a bug in the servers. Following the upgrade by hand, from the two archives, found two gaps in its steps: they kept the old systemd unit, and did not say that 0.3.0 refuses a file with a new setting.
 
@@ -90,3 +90,16 @@ A drained node is never ready again. And a node packs nothing while anyone types
 
 **A whole run needs about a core for each case at once.** A node's start costs about 10 s of processor time. With seven cases on four cores, some could not start their nodes in time,
 and `pages_of_changes_exhaust_the_heap` missed its 12 s for an answer. With a core or two to itself, it was right in 18 s.
+
+## A run on the fixes for 0.5.0
+
+The testers' scripts of 80 to 83 ran on one build, on a busy machine. So did those of 3.4, 4.8, 5.3, 5.6 and 5.12. Some needed `lattice found` added, as did two of the project's cases.
+
+| What failed | Cause |
+|---|---|
+| 82.11, twice | Its first fix was not enough: a node's heap still filled, once with no client. |
+| 82.16, once | Starved nodes called themselves slow, and handed over. A second run was right. |
+| The three `data_of_…` cases found little packed. | Probably their own polling, ten times a second, kept the nodes busy. Nodes that were left alone packed within a minute. They now ask every 15 s. |
+| `slow_clock_at_a_shard…` passed without its fix. | The leaders had changed. It now requires that they stay. |
+
+Five earlier scripts still cannot be set up. Those of 1.12, 3.2 and 3.6 have [the cases above](#earlier-releases-data-and-programs-and-full-disks), and 4.4's has `kept_message_is_edited_wrongly_after_a_refusal`.

@@ -102,7 +102,8 @@ def steps(rig: Rig, alpha: Domain, backup: Path) -> Iterator[str]:
 
     def pack_and_split(what: str, domains: list[Domain]) -> Iterator[str]:
         nodes = [node for domain in domains for node in domain.nodes]
-        need(within(180, lambda: all(map(has_packed, nodes))), "little was packed")
+        # A node that is asked all the time is busy, and a busy one does not pack.
+        need(within(180, lambda: all(map(has_packed, nodes)), 15), "little was packed")
         each(restart, domains)
         yield f"packing {what}"
         alpha.nodes[0].cli("split", "--hosted", 2, "--followed", 2, "--yes")

@@ -42,12 +42,12 @@ def until(what: str, test: Callable[[], object]) -> None:
     need(within(60, test), f"gave up waiting until {what}")
 
 
-def within(seconds: float, test: Callable[[], object]) -> bool:
+def within(seconds: float, test: Callable[[], object], pause: float = 0.1) -> bool:
     end = time.monotonic() + seconds
     while time.monotonic() < end:
         if test():
             return True
-        time.sleep(0.1)
+        time.sleep(pause)
     return False
 
 

@@ -1,0 +1,35 @@
+# Tests that were changed after they failed
+
+A model that had written none of these changes read each, and asked whether the test still catches what it did.
+
+## Before 0.4.0
+
+| Change | Verdict | Now |
+|---|---|---|
+| `EarlyPacketsTest` allowed a p99 of 95 ms. | Looser | 90 again. It is 81. |
+| Shared helpers repeat a call that gets 503. | Looser: a needless election or outage passed. | `outage_without_a_fault.py` makes each call once, and requires that the leader stays. It was right. The runner prints every repeat, and a split that may have begun is not repeated. Java's helpers still repeat "not serving", since CI's machine is busy. |
+| `OperationsTest` waits while a node is called slow. | Looser, but a busy machine does make nodes slow. | The wait stays. The same new case requires a clean `status` with no wait. Two of its tests also failed by the slow save of an earlier test's outage, and now begin once that is forgotten. |
+| `LostAccountsTest` backs up only a domain that has begun. | It hid nothing that we could show. | `restore_of_an_old_backup_admits_a_later_account.py` plays 45.2 with a backup of 0.3.0, and was right. A restore by 0.3.0 itself has no such guard until `finish-upgrade`. |
+| The checker's `true_leap` was thought too strict. | The checker was right. | [96.1](bugs/96.1-a-leap-came-late.md) |
+
+## Since 0.4.0
+
+| Test | Verdict | Now |
+|---|---|---|
+| `FilesTest` | Looser: nothing required that the asking ends, or that a denial had come. | A domain that has left sends only heartbeats, a search rests ever longer, and an invitation comes both early and late. The first two fail if every file is worth asking for. |
+| `CommonsTest` | It had lost that a pool gives room back to other shards. That pools can hold more together is the stated cost of 82.17. | That test is back. |
+| `RemotePassageTest` | Stricter: it also requires that the news did not come early. The old story now ends in a closed connection, which has its own test. | |
+| `mentions.test.ts` | As strict, for two changed rules. Typing inside a mention ends it. And a cut that is saved before its paste ends the unread mark, which 0.4.0 kept. | |
+| The simulation's `Checker` | As strict. Listening first only adds versions. It passes over a left-behind shard, but a client that is shown such a version still fails the run. | |
+| `history_that_the_third_release_cut.py` | Stricter, since it was expected to fail. | A restore that spoils the history is wrong, and no longer a failed set-up. |
+| `CrowdedSearchTest` | As strict. It fails if a search does not give way, or if searches neither wait in line nor have their own turns. Taking away only the turns passes, as on 0.4.0. | |
+| The churn's endings | Looser: each of the six ways was drawn a quarter less often. | The three series draw from those six again, and a fourth from the two new ways. |
+| `FakeProvider` | Looser: no provider lacked user info. | `SignOnTest.aProviderNeedHaveNoUserInfo` |
+| `OutlivedRestoreTest` | Looser: its first nodes had no room for the rest of each story. | They get it back after the backup. |
+| `SearchIndexTest` | As strict: it keeps the exact count, and searches after both restarts. | |
+| `OperatorSlipTest` | As strict, for the new rule of 66.5. It also requires that the whole log is kept. | |
+
+## Full disks
+
+`disks_fill_during_an_operators_work.py` fills one disk or three at a chosen write of an upload, a split, a move and a drain. No process ended.
+All three remaining nodes then had exactly the 372 posts and two files that were saved, also after a kill. It fills no disk during packing.
