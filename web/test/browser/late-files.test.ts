@@ -12,6 +12,7 @@ import {
 } from "../support/files";
 import { inputMethodOf } from "../support/neighbours";
 import { Person } from "../support/person";
+import { doomEdits } from "../support/refusals";
 import { inspectWideAndNarrow, signedIn } from "../support/situations";
 
 test("a file that arrives beside selected words is not typed over with them", async () => {
@@ -121,6 +122,55 @@ test("deleting a message leaves the uploads of its copy in a successor", async (
   await expect.poll(() => named(there)).toEqual(["", "There"]);
   release("a");
   await expect.poll(() => named(here)).toEqual(["Here", "[a]"]);
+});
+
+test("a file whose message may be saved cannot be cancelled, and is not added twice", async () => {
+  const { alice, bob, becomes, release } = await bobAttaches();
+  await bob.type("mine");
+  await attachNamed(bob, "a");
+  await bob.page.goto("/#/");
+  await bob.composer.waitFor({ state: "detached" });
+  let lose: (() => void) | undefined;
+  const lost = new Promise<void>((resolve) => (lose = resolve));
+  await bob.page.route(/\/messages$/, async (route) => {
+    await route.fetch();
+    await lost;
+    await route.abort();
+  });
+  release("a");
+  await becomes("mine", "[a]");
+  expect(await bob.button("Cancel a").count()).toBe(0);
+  lose?.();
+  await bob.reads("may or may not have been added");
+  expect(await bob.button("Cancel a").count()).toBe(0);
+
+  await bob.page.unroute(/\/messages$/);
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.composer.waitFor();
+  await bob.button("Try again").click();
+  await bob.reads("a was sent as a message of its own");
+  await becomes("mine", "[a]");
+});
+
+test("a file under refused messages goes under the nearest that is left", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Agenda"));
+  const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+  await bob.page.route(/\/files\?/, (route) => route.abort());
+  await doomEdits(alice, bob);
+  await bob.point(0, "Agenda");
+  for (const text of ["one", "two"]) {
+    await bob.press("Control+Shift+Enter");
+    await bob.type(text);
+  }
+  await attachNamed(bob, "a");
+  await bob.reads("was not added");
+  bob.linked = true;
+  await bob.sees("Agenda");
+  await bob.page.unroute(/\/files\?/);
+  await bob.button("Try again").click();
+  await expect.poll(() => named(alice)).toEqual(["Agenda", "[a]"]);
+  const [agenda, file] = alice.document?.messages ?? [];
+  expect(file?.parent).toBe(agenda?.id);
 });
 
 test("every tab tells of a file that was not added, and its own asks before it closes", async () => {

@@ -1,7 +1,9 @@
+import { signal } from "@preact/signals";
 import {
   ANCHOR_MARKER,
   attributesOfFile,
   type FileInfo,
+  HttpError,
   type Item,
   LINE_MARKER,
   type Message,
@@ -42,6 +44,7 @@ class Attachment implements Destination {
   readonly address: string;
   readonly conversation: string;
   readonly message: Message;
+  readonly isSent = signal(false);
   private readonly left: Item | undefined;
   private readonly wasGone: boolean;
   private readonly turn = UndoHistory.takeTurn();
@@ -50,6 +53,8 @@ class Attachment implements Destination {
   private item: Item | undefined;
   private hasLostMessage = false;
   private key = newSecret();
+  /** Those that a message of its own could still answer, nearest first. */
+  private parents: number[] | undefined;
 
   constructor(
     private readonly stage: Stage,
@@ -68,7 +73,13 @@ class Attachment implements Destination {
     const target =
       current === this.stage ? this.message : current.document.message(this.message.id);
     if (isPicture(file)) current.shelf.keep(info, Promise.resolve(file));
-    if (!target || !current.list || !current.canEdit() || this.hasLostMessage) {
+    if (
+      !target ||
+      !current.list ||
+      !current.canEdit() ||
+      this.hasLostMessage ||
+      this.isSent.value
+    ) {
       await this.post(span, session);
       toast(`${info.name} was sent as a message of its own.`);
     } else if (isGone(target) && !this.wasGone) {
@@ -79,14 +90,30 @@ class Attachment implements Destination {
     }
   }
 
-  private async post(span: Span, { api }: Session): Promise<void> {
+  private async post(span: Span, session: Session): Promise<void> {
+    const parents = (this.parents ??= this.survivingAncestors());
+    const wasSent = this.isSent.value;
+    this.isSent.value = true;
     try {
-      await api.post(this.conversation, this.message.parent, [span], this.key);
+      await session.api.post(this.conversation, parents[0] ?? 0, [span], this.key);
     } catch (error) {
-      // A repeat would only get the same refusal.
-      if (!isUnanswered(error)) this.key = newSecret();
-      throw error;
+      if (isUnanswered(error)) throw error;
+      const status = error instanceof HttpError && error.status;
+      // These say nothing of an earlier try.
+      if (wasSent && (status === 401 || status === 429)) throw error;
+      this.isSent.value = false;
+      this.key = newSecret(); // A repeat would only get the same refusal.
+      if (status !== 404 || parents.shift() === undefined) throw error;
+      await this.post(span, session);
     }
+  }
+
+  private survivingAncestors(): number[] {
+    const { document, current } = this.stage;
+    const ids = [];
+    for (let id = this.message.parent; id !== 0; id = document.message(id)?.parent ?? 0)
+      ids.push(id);
+    return ids.filter((id) => current.document.message(id));
   }
 
   /** The editor shows it as it does others' edits, which spare the selection and a composition. */

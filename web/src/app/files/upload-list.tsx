@@ -20,6 +20,7 @@ function UploadRow({ upload, session }: { upload: Upload; session: Session | und
   const isOwn = session?.address === address;
   const { name, size } = upload.file;
   const trouble = upload.trouble.value;
+  const isSent = upload.destination.isSent.value;
   return (
     <div class={trouble ? "notice danger" : "notice"}>
       <span>
@@ -29,7 +30,7 @@ function UploadRow({ upload, session }: { upload: Upload; session: Session | und
             for <a href={hrefOf({ conversation })}>another conversation</a>{" "}
           </>
         )}
-        {trouble && `was not added. ${trouble}`}
+        {trouble && `${isSent ? "may or may not have been" : "was not"} added. ${trouble}`}
       </span>
       {!trouble && (
         <progress value={upload.sentBytes.value} max={size || 1} aria-label={`Uploading ${name}`} />
@@ -39,7 +40,13 @@ function UploadRow({ upload, session }: { upload: Upload; session: Session | und
           Try again
         </button>
       )}
-      <IconButton icon={X} label={`Cancel ${name}`} onClick={() => upload.end()} />
+      {(!isSent || trouble) && (
+        <IconButton
+          icon={X}
+          label={`${isSent ? "Dismiss" : "Cancel"} ${name}`}
+          onClick={() => upload.end()}
+        />
+      )}
     </div>
   );
 }

@@ -1,5 +1,5 @@
 // A file goes to the server first, and only then into its message, so no item names missing bytes.
-import { signal } from "@preact/signals";
+import { type ReadonlySignal, signal } from "@preact/signals";
 import {
   type FileInfo,
   HttpError,
@@ -26,6 +26,8 @@ export interface Destination {
   readonly address: string;
   readonly conversation: string;
   readonly message: Message;
+  /** Whether the server may have its message, so that it is too late to cancel. */
+  readonly isSent: ReadonlySignal<boolean>;
   receive(info: FileInfo, file: File, session: Session): Promise<void>;
 }
 
