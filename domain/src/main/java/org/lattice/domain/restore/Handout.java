@@ -15,7 +15,15 @@ public final class Handout {
 
   /** {@code logged} runs on the loop of the last shard to log its part. */
   public Handout(List<Findings> found, Runnable logged) {
-    this.found = found;
+    List<Long> ended =
+        found.stream()
+            .map(one -> Coverages.epochOf(one.getLog()))
+            .filter(epoch -> epoch != 0)
+            .distinct()
+            .toList();
+    // Data that is damaged, or was restored and never ran, names no epoch of its own.
+    this.found =
+        found.stream().map(one -> one.toBuilder().addAllEndedEpochs(ended).build()).toList();
     this.logged = logged;
     found.forEach(one -> unlogged.add(one.getShard()));
   }

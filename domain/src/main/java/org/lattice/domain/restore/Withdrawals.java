@@ -240,9 +240,8 @@ public final class Withdrawals {
       Findings found, int taken, boolean awaited, AccountChange change, Ledger ledger) {
     List<Withdrawal> rest = found.getWithdrawalsList().subList(taken, found.getWithdrawalsCount());
     Coverage covered = Coverages.parse(change.read(Keys.COVERAGE.of()));
-    // The domain of that old data has gone on, so the restore that read it was given up.
-    long epoch = Coverages.epochOf(found.getLog());
-    boolean abandoned = epoch != 0 && epoch == Epochs.setup(ledger.store());
+    // An epoch that the restore was to end has gone on, so the restore was given up.
+    boolean abandoned = found.getEndedEpochsList().contains(Epochs.setup(ledger.store()));
     if (abandoned || Coverages.covers(covered, found.getCoverage())) {
       return rest.size();
     }

@@ -93,6 +93,24 @@ class RestoredAccessTest {
   }
 
   @Test
+  void norDoesOneThatWasTriedWithTwoBackups() throws Exception {
+    byte[] earlier = backup();
+    Program reader = reader();
+    byte[] later = backup();
+    LocalNode first = domain.nodes().getFirst();
+    first.process().kill();
+    for (byte[] backup : List.of(later, earlier)) {
+      var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), true);
+    }
+
+    var _ = NodeData.setAside(first.config());
+    first.process().start();
+    first.awaitReady();
+
+    reader.steadily("GET " + PAD, "").ok();
+  }
+
+  @Test
   void norDoesOneThatIsRepeatedToKeepTokens() throws Exception {
     Program reader = reader();
     byte[] backup = backup();
