@@ -214,6 +214,20 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void itGetsThatAnswerWhileTheOriginsHostIsAway() {
+    Outcome first = await(successor(null, true).run());
+    save(new Op.RemoveParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+    federation.linkDown(A);
+
+    Successor again = successor(null, true);
+
+    Outcome second = await(again.confirmOrigin(reads(BOB)).thenCompose(_ -> again.run()));
+
+    assertThat(second).isEqualTo(first);
+  }
+
+  @Test
   void withAKeyItNeedsANameThatCannotBeARepeatOfOneBeforeTheRestore() {
     ByteString backup = backUp(B);
     federation.linkDown(A);

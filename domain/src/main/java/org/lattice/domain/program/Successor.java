@@ -95,6 +95,25 @@ public final class Successor {
     return id;
   }
 
+  /**
+   * Comes before {@link #run}, so that the copy is of the host's head. A repeat keeps the version
+   * of its first try, and so needs no host.
+   */
+  public CompletableFuture<Void> confirmOrigin(Reads reads) {
+    return send(instalment(0))
+        .thenCompose(
+            earlier ->
+                earlier.getCreation().isEmpty()
+                    ? reads.confirm(wish.origin()).thenAccept(_ -> {})
+                    : completedFuture(null))
+        // The run meets that denial too, and keeps it under the key.
+        .exceptionallyCompose(
+            failure ->
+                DeniedException.hasCode(Absence.cause(failure), DeniedException.NOT_FOUND)
+                    ? completedFuture(null)
+                    : failedFuture(failure));
+  }
+
   public CompletableFuture<Outcome> run() {
     return send(instalment(0))
         .thenCompose(

@@ -6,14 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 
-import com.google.common.base.Throwables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,6 @@ import org.lattice.document.Span;
 import org.lattice.document.VisibleEdit;
 import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.program.Change;
-import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
@@ -161,20 +158,8 @@ final class WriteCalls {
             new Successor.Wish(call.conversation(), body.name(), body.title(), people),
             new ReadCalls.OnRenderer(call.server().renderer(), call.address()));
     checkName(successor.id());
-    return call.reads()
-        .confirm(call.conversation())
-        .handle(
-            (_, failure) -> {
-              // One who is out of the origin may be repeating a call that was saved.
-              if (failure != null
-                  && !DeniedException.hasCode(
-                      Throwables.getRootCause(failure), DeniedException.NOT_FOUND)) {
-                throw failure instanceof CompletionException same
-                    ? same
-                    : new CompletionException(failure);
-              }
-              return true;
-            })
+    return successor
+        .confirmOrigin(call.reads())
         .thenCompose(_ -> call.takeMemory(true))
         .thenCompose(_ -> successor.run())
         .thenApply(outcome -> answer(201, successor.id(), null, outcome));
