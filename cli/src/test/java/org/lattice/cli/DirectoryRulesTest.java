@@ -193,6 +193,22 @@ class DirectoryRulesTest {
   }
 
   @Test
+  void whichRootIsReplacedShowsOnlyInTheDigestThatTheReleaseBeforeLacks() throws IOException {
+    enrol("b2", "b.test");
+    publish();
+    at("a", "directory", "accept", "b.test", "--fingerprint", fingerprint("b2")).succeeds();
+    FileKeyring before = FileKeyring.open(own.path());
+
+    keeper.file(dir.resolve("b/root.pem"), "members/b.test.pem");
+    publish();
+
+    FileKeyring after = FileKeyring.open(own.path());
+    assertThat(List.of(hears("b"), hears("b2"))).containsExactly(true, false);
+    assertThat(after.digest()).isEqualTo(before.digest());
+    assertThat(after.fullDigest()).isNotEqualTo(before.fullDigest());
+  }
+
+  @Test
   void aStolenKeyIsReplacedAsTheManualSaysAndTheThiefsFileThenChangesNothing() throws IOException {
     at("a", "keys", "issue", "node0").succeeds();
     var node = new KeysFolder(dir.resolve("node"));

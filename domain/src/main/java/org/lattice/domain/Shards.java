@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.members.Fence;
@@ -196,7 +197,7 @@ public final class Shards {
     findSmallestHeap();
     // Its number may be another node's by now, whose connections its own would displace.
     machine.reach(
-        map().members().stream()
+        Stream.concat(map().members().stream(), own.formerFounders().stream())
             .filter(one -> one.getNode() == settings.node() || !fence.hasOutlivedRestore())
             .toList());
     posts.follow();
@@ -219,7 +220,7 @@ public final class Shards {
         .describe(NodeReport.newBuilder())
         .setSelf(machine.self())
         .setStopping(stopping)
-        .setKeysDigest(keyring.digest())
+        .setKeysDigest(keyring.fullDigest())
         .setBusy((float) processorLoad.share())
         .setFreeBytes(machine.freeBytes())
         .setHeapBytes(settings.budget().heapBytes())

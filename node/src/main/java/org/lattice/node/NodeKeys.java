@@ -128,6 +128,10 @@ public final class NodeKeys {
     return forClients;
   }
 
+  public String fullDigest() {
+    return keyring.fullDigest();
+  }
+
   public String sharedDigest() {
     return keyring.digest();
   }

@@ -46,6 +46,11 @@ public interface Keyring extends Trust {
   /** Of what must be the same on every node, since any of them may come to lead. */
   String digest();
 
+  /** Also covers which roots are replaced. Release 0.4.0 has nothing to compare it with. */
+  default String fullDigest() {
+    return digest();
+  }
+
   default Signer own() {
     return currentKey().signer();
   }

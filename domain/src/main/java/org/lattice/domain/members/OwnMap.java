@@ -80,6 +80,18 @@ public final class OwnMap {
     return map;
   }
 
+  /**
+   * Those that the domain has removed, if the rest are too few to tell of a restore. A restore
+   * takes their numbers and addresses again.
+   */
+  public List<Member> formerFounders() {
+    List<Member> removed =
+        configured.stream()
+            .filter(one -> one.getNode() < ShardMap.SEATS && map.member(one.getNode()) == null)
+            .toList();
+    return removed.size() > 1 ? removed : List.of();
+  }
+
   /** From this node's copy of the root, which may be behind. Its origin is 0 if it is empty. */
   public void fromRoot(ShardMap stored) {
     rootsOrigin = stored.stamp().getOrigin();

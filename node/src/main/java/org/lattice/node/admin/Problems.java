@@ -127,7 +127,7 @@ final class Problems {
     NodeReport its = leader < 0 ? null : roll.report(leader);
     return its != null
         && !its.getKeysDigest().isEmpty()
-        && !its.getKeysDigest().equals(node.keys().sharedDigest());
+        && !its.getKeysDigest().equals(node.keys().fullDigest());
   }
 
   private void addConnections(List<Problem> problems) {

@@ -29,7 +29,7 @@ import org.lattice.trust.proto.DirectoryProto.MemberRoot;
  * @param waiting new roots of known names, which need the operator's consent
  * @param passedOver as those, but retired, so that only their history may need it
  * @param retired the domains whose history verifies, and with which there is no traffic
- * @param replaced the roots of which the same holds, although their domain is heard under another
+ * @param replaced the roots of which the same holds, although their name is heard under another
  * @param lists the revocation lists of others
  * @param own what it says of the folder's own root, which changes nothing here
  */
@@ -97,15 +97,23 @@ public record DirectoryTrust(
     return Stream.concat(waiting.stream(), passedOver.stream()).toList();
   }
 
-  /** Of what has an effect, so that nodes agree whichever files they came by. Empty for none. */
+  /**
+   * Of what has an effect, so that nodes agree whichever files they came by. Empty for none. It is
+   * as in release 0.4.0, for which a replaced root counts like any other.
+   */
   byte[] digest() {
     Stream<String> parts =
         Streams.concat(
             trusted.stream().map(TrustedRoot::toPem),
             retired.stream(),
-            replaced.stream().map(root -> "replaced " + root.toPem()),
+            replaced.stream().filter(TrustedRoot::isRelay).map(TrustedRoot::toPem),
             lists.stream().map(list -> Hashing.sha256().hashBytes(list.toByteArray()).toString()));
     return parts.sorted().collect(joining("\n")).getBytes(UTF_8);
+  }
+
+  /** What {@link #digest} leaves out. */
+  String replacedRoots() {
+    return replaced.stream().map(TrustedRoot::toPem).sorted().collect(joining("\n"));
   }
 
   private static Own own(Directory known, String name, ByteString root) {
@@ -157,7 +165,7 @@ public record DirectoryTrust(
       if (isLive || !first.isRelay()) {
         trusted.add(root);
       }
-      if (!isLive && !first.isRelay() && heard) {
+      if (!isLive && heard) {
         replaced.add(root);
       }
     }

@@ -168,6 +168,13 @@ public final class FileKeyring implements Keyring {
   }
 
   @Override
+  public String fullDigest() {
+    State now = state.get();
+    return now.digest()
+        + Hashing.sha256().hashUnencodedChars(now.directory().replacedRoots()).asInt();
+  }
+
+  @Override
   public Roots roots() {
     return state.get().trust().roots();
   }
