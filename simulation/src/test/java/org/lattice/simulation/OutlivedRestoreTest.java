@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.Shards;
 import org.lattice.domain.shard.ShardMap;
@@ -23,12 +24,7 @@ class OutlivedRestoreTest extends ShardStory {
   @Test
   void thoseThatAreCutOffStopWithinALeaseAndCanBeAddedAgain() {
     ByteString backup = growAndBackUp(false);
-    for (int founder = 0; founder < ShardMap.SEATS; founder++) {
-      for (SimulatedNode node : added()) {
-        sharded.network().cut(founder, node.number());
-        sharded.network().cut(node.number(), founder);
-      }
-    }
+    cutOffTheAdded();
     sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
 
     federation.runFor(ofSeconds(10));
@@ -70,6 +66,68 @@ class OutlivedRestoreTest extends ShardStory {
     assertTheyCommitNothing(before);
     assertTheyKnow();
     assertTheDomainWorks();
+  }
+
+  /** Only its wall clock shows that a machine was suspended. */
+  @Test
+  void thoseThatWakeFromSuspensionHaveNoLease() {
+    ByteString backup = growAndBackUp(false);
+    cutOffTheAdded();
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+
+    added().forEach(node -> node.moveClock(60_000));
+
+    assertThat(added()).noneMatch(node -> node.shards().fence().describe() == null);
+    assertTheyCommitNothing(commits());
+    sharded.network().heal();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "to a machine whose clocks all stood still, the restore took no time",
+      withExceptions = AssertionError.class)
+  void norHaveThoseWhoseWallClocksStoodStillToo() {
+    ByteString backup = growAndBackUp(false);
+    cutOffTheAdded();
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+    federation.runFor(ofSeconds(2));
+
+    boolean leased = added().stream().anyMatch(node -> node.shards().fence().describe() == null);
+    sharded.network().heal();
+
+    assertThat(leased).isFalse();
+  }
+
+  @Test
+  void thoseThatReturnAskFoundersThatTheyHadRemoved() {
+    ByteString backup = growAndBackUp(true);
+    removeTheFounders();
+    added().forEach(SimulatedNode::kill);
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+    federation.runFor(ofSeconds(10));
+
+    added().forEach(SimulatedNode::restart);
+
+    assertThat(federation.scheduler().runUntil(this::oneOfThemLeads, ofSeconds(20))).isFalse();
+    assertTheyKnow();
+    assertTheDomainWorks();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "they cannot tell a restore from the founders' death, which they must outlive",
+      withExceptions = AssertionError.class)
+  void thoseWithTheRootStopThoughTheyStayCutOff() {
+    ByteString backup = growAndBackUp(true);
+    added().forEach(SimulatedNode::kill);
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+    cutOffTheAdded();
+    added().forEach(SimulatedNode::restart);
+
+    boolean led = federation.scheduler().runUntil(this::oneOfThemLeads, ofSeconds(20));
+    sharded.network().heal();
+
+    assertThat(led).isFalse();
   }
 
   @Test
@@ -132,6 +190,27 @@ class OutlivedRestoreTest extends ShardStory {
     ByteString backup = sharded.call(_ -> sharded.backUp(sharded.leader()));
     sharded.nodes().forEach(node -> node.claimFreeBytes(1L << 40));
     return backup;
+  }
+
+  private void cutOffTheAdded() {
+    for (int founder = 0; founder < ShardMap.SEATS; founder++) {
+      for (SimulatedNode node : added()) {
+        sharded.network().cut(founder, node.number());
+        sharded.network().cut(node.number(), founder);
+      }
+    }
+  }
+
+  private void removeTheFounders() {
+    for (int founder : List.of(0, 1, 2)) {
+      sharded.call(root -> root.operator().setDraining(founder, true));
+      federation.await("it is removed", () -> map().member(founder) == null);
+    }
+    federation.runFor(ofSeconds(5));
+  }
+
+  private boolean oneOfThemLeads() {
+    return copies().anyMatch(copy -> copy.log().status().leading());
   }
 
   private void hearLate(List<Integer> founders) {

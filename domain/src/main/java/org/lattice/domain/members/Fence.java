@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.shard.Renumbered;
@@ -41,6 +40,7 @@ public final class Fence {
   private final int self;
   private final OwnMap own;
   private final Runnable onOutlived;
+  private final LeaseClock clock;
   private final long startNanos;
 
   /** By node that has the root's data, when this one sent the last report that it has answered. */
@@ -62,6 +62,7 @@ public final class Fence {
     this.self = self;
     this.own = own;
     this.onOutlived = onOutlived;
+    clock = new LeaseClock(loop);
     startNanos = loop.nanos();
     askedNanos = startNanos - LEASE_NANOS;
     rootUntilNanos = startNanos;
@@ -116,8 +117,13 @@ public final class Fence {
         : "setup " + Long.toString(origin, Character.MAX_RADIX);
   }
 
+  /** The time that reports carry, and their answers echo. */
+  long nanos() {
+    return clock.nanos(loop);
+  }
+
   boolean lacksLease() {
-    return hasGrown() && loop.nanos() - leasedUntilNanos >= 0;
+    return hasGrown() && nanos() - leasedUntilNanos >= 0;
   }
 
   /** An empty node takes any map, and one from before a restore would keep it out for good. */
@@ -128,14 +134,13 @@ public final class Fence {
   /** This node is reporting to every other. */
   void asking() {
     weighDispute();
-    long now = loop.nanos();
+    clock.settle(loop);
+    long now = nanos();
     if (now - askedNanos >= LEASE_NANOS) {
       awakeSinceNanos = now;
     }
     askedNanos = now;
-    long founders =
-        IntStream.range(0, ShardMap.SEATS).filter(node -> own.get().member(node) != null).count();
-    if (founders < 2 || now - awakeSinceNanos >= ASKING_NANOS) {
+    if (now - awakeSinceNanos >= ASKING_NANOS) {
       rootUntilNanos = now + LEASE_NANOS;
     }
   }
@@ -150,7 +155,7 @@ public final class Fence {
     if (origin != own.get().stamp().getOrigin()
         || !report.hasEchoNanos()
         || echo - startNanos < 0
-        || echo - loop.nanos() > 0) {
+        || echo - nanos() > 0) {
       return;
     }
     if (isFounder(node)) {
@@ -164,7 +169,9 @@ public final class Fence {
 
   private void heardFounder(int node, NodeReport report, boolean listed) {
     long origin = report.getStamp().getOrigin();
-    foreign.compute(node, (_, _) -> own.isKin(report.getStamp()) ? null : origin);
+    // One that was removed has a say only by a restore.
+    boolean counts = own.get().member(node) != null || report.getStamp().getRestores() > 0;
+    foreign.compute(node, (_, _) -> counts && !own.isKin(report.getStamp()) ? origin : null);
     weighDispute();
     if (isOutvotedBy(origin)
         && !listed
@@ -180,9 +187,11 @@ public final class Fence {
 
   private void weighDispute() {
     ShardMap map = own.get();
-    foreign.keySet().removeIf(node -> map.member(node) == null);
+    if (own.formerFounders().isEmpty()) {
+      foreign.keySet().removeIf(node -> map.member(node) == null);
+    }
     foreign.values().removeIf(origin -> origin == map.stamp().getOrigin());
-    disputed = !foreign.isEmpty();
+    disputed = foreign.keySet().stream().anyMatch(node -> map.member(node) != null);
     outvoted = foreign.values().stream().anyMatch(this::isOutvotedBy);
   }
 
@@ -201,13 +210,13 @@ public final class Fence {
         .ifPresent(echo -> leasedUntilNanos = Math.max(leasedUntilNanos, echo + LEASE_NANOS));
   }
 
-  private boolean admits(int shard, Loop clock) {
+  private boolean admits(int shard, Loop itsLoop) {
     if (outvoted) {
       return false;
     } else if (!hasGrown()) {
       return shard == ShardMap.ROOT || !own.isInDoubt();
     }
-    long now = clock.nanos();
+    long now = clock.nanos(itsLoop);
     return (isFounder(self) || now - rootUntilNanos < 0)
         && (shard == ShardMap.ROOT || now - leasedUntilNanos < 0);
   }

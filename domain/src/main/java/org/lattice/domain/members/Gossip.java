@@ -24,7 +24,6 @@ public final class Gossip implements Siblings.Receiver {
   /** In the {@link Mesh}. */
   public static final int PART = 99_999;
 
-  private final Loop loop;
   private final int self;
   private final Siblings mesh;
   private final OwnMap own;
@@ -48,7 +47,6 @@ public final class Gossip implements Siblings.Receiver {
       Fence fence,
       Supplier<NodeReport.Builder> reports,
       BooleanSupplier upgraded) {
-    this.loop = loop;
     this.self = self;
     this.mesh = mesh;
     this.own = own;
@@ -135,6 +133,9 @@ public final class Gossip implements Siblings.Receiver {
         tell(member.getNode(), report, its, mapped && (its == null || lacksMap(its)));
       }
     }
+    if (self >= ShardMap.SEATS) {
+      own.formerFounders().forEach(founder -> tell(founder.getNode(), report, null, false));
+    }
   }
 
   /** A root that serves hears of any true one from its own log. */
@@ -154,7 +155,7 @@ public final class Gossip implements Siblings.Receiver {
         .get()
         .setStamp(own.get().stamp())
         .setNewestFormat(Stored.FORMAT)
-        .setSentNanos(loop.nanos())
+        .setSentNanos(fence.nanos())
         .setRooted(own.isRooted())
         .build();
   }
