@@ -23,6 +23,18 @@ class BlockedDomainTest extends Story {
   }
 
   @Test
+  void anUnknownDomainsAreNotCalledSoBeforeTheDirectoryIsRead() {
+    federation.trust().forgetDirectory(A);
+
+    People.Status before = federation.domain(A).call(root -> People.lookUp(root, BOB));
+    federation.trust().readDirectory(A);
+    People.Status unlisted = federation.domain(A).call(root -> People.lookUp(root, "x@x.test"));
+
+    assertThat(before).isEqualTo(People.Status.ELSEWHERE);
+    assertThat(unlisted).isEqualTo(People.Status.UNDELIVERED);
+  }
+
+  @Test
   void itIsSentNothingUntilItIsUnblocked() {
     OpenConversation alice = startPad(BOB);
     OpenConversation bob = federation.user(BOB).open(PAD);

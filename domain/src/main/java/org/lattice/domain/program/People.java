@@ -82,7 +82,8 @@ public final class People {
     if (home.equals(ledger.domain())) {
       return Status.of(ledger.invitations().standing(address));
     }
-    return ledger.federatesWith(home) ? Status.ELSEWHERE : Status.UNDELIVERED;
+    boolean awaitsDirectory = ledger.mayTrust(home) && !ledger.trusts(home);
+    return ledger.federatesWith(home) || awaitsDirectory ? Status.ELSEWHERE : Status.UNDELIVERED;
   }
 
   /**
