@@ -235,6 +235,21 @@ class VeryOldDisksTest {
         .allMatch(SimulatedNode::servesEveryShard);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the folders may be those of a shard with saved edits, which an old root lacks",
+      withExceptions = AssertionError.class)
+  void aRootFromBeforeTheUpgradeWaitsForNoLeftBehindFolderThatNobodyCanRead() {
+    converge();
+    var backup = domain.call(_ -> domain.backUp(lost));
+    upgradeAndSplit();
+
+    domain.restoreOnlyRoots(backup);
+    domain.nodes().forEach(node -> node.storage().shard(1).store().setReadsFail(true));
+
+    assertAllHave(">");
+  }
+
   private void finishUpgrade() {
     List<Integer> unready = domain.call(root -> root.operator().finishUpgrade());
     assertThat(unready).isEmpty();

@@ -1,13 +1,17 @@
 package org.lattice.node.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Founding;
 import org.lattice.domain.Overrides;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.shard.Roll;
 import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -33,6 +37,7 @@ final class ControlCalls {
 
   CompletableFuture<Response> found() {
     try {
+      requireOneRelease();
       boolean founded = Founding.found(node.shards());
       if (founded) {
         LOG.info("The operator founded the domain");
@@ -40,6 +45,25 @@ final class ControlCalls {
       return Response.json(new Admin.Founded(founded)).now();
     } catch (IllegalStateException e) {
       throw HttpException.unavailable(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A new domain begins in this release's format, at which a node of an earlier one would stop. */
+  private void requireOneRelease() {
+    Roll roll = node.shards().roll();
+    List<Integer> founders = node.shards().map().holding(0).nodes();
+    if (node.shards().map().stamp().getOrigin() != 0
+        || founders.stream().anyMatch(one -> roll.origin(one) != 0)) {
+      return;
+    }
+    for (int founder : founders) {
+      var report = roll.report(founder);
+      checkState(
+          founder == node.config().index()
+              || (report != null && report.getNewestFormat() >= Stored.FORMAT),
+          "waiting to hear from node %s, which must run release %s too",
+          founder,
+          Release.NUMBER);
     }
   }
 
