@@ -58,4 +58,4 @@ Loans and comparisons concern followed conversations, which stay in the root, an
 
 - Old data on added nodes is read only if the operator copies it to a restored one. `restore` says when that matters.
 - The findings of a node that returns after its seat has moved away are not logged.
-- A backup breaks off if a copy that it reads is moved or restarted.
+- A backup breaks off if a copy that it reads is moved or restarted. [The command now begins again](bugs/U29-a-backup-breaks-off.md).

@@ -37,6 +37,5 @@ It then dials nobody. Its number will be given to another node, and a second con
 
 - Once a domain has grown, all of its shards stop 10 s after two of the root's nodes have. Before, typing within the domain went on.
 - A node of such a domain reads the clock once for each message of a log.
-- Added nodes with the root that stay cut off, against `--others-are-off`, are a second domain. So are those whose domain had removed two founders, since they ask nobody.
-- With no old data `restore` has no map, so it neither waits nor asks.
-- A suspended machine whose monotonic clock stands still keeps the rest of its lease, unless it can reach the founders.
+- Added nodes with the root that stay cut off, against `--others-are-off`, are a second domain.
+- [U1](bugs/U1-added-nodes-outlive-a-restore.md) deals with removed founders, a restore with no old data, and suspended machines.

@@ -1,6 +1,8 @@
 """Splitting a domain, and adding nodes to it."""
 
 import re
+import shutil
+import signal
 import subprocess
 
 from rig import LATTICE, Domain, Node, Rig, need, until, within
@@ -23,6 +25,20 @@ def add_node(rig: Rig, domain: Domain, number: int, *options: str) -> Node:
     domain.nodes.append(node)
     node.start()
     return node
+
+
+def grow(rig: Rig, domain: Domain, nodes: int) -> None:
+    """To so many nodes, which all serve."""
+    for number in range(len(domain.nodes), nodes):
+        add_node(rig, domain, number)
+    need(within(180, domain.serves), "the added nodes do not serve")
+
+
+def restore_on_a_new_machine(domain: Domain, backup: object) -> tuple[int, str]:
+    """Every node dies, and the first is restored without its data."""
+    domain.stop(signal.SIGKILL)
+    shutil.rmtree(domain.nodes[0].data)
+    return domain.nodes[0].cli("restore", backup, check=False)
 
 
 def count(node: Node) -> int:

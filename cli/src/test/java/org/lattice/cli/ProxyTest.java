@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
@@ -82,6 +83,18 @@ class ProxyTest {
     if (command.equals("export")) {
       Run.lattice("verify", file, "--keys", node.config().paths().keys()).succeeds();
     }
+  }
+
+  @Test
+  void aBackupThatBreaksOffBeginsAgain(@TempDir Path saved) throws Exception {
+    Path file = saved.resolve("file");
+    var tries = new AtomicInteger();
+
+    Run run = download("backup", file, all -> tries.incrementAndGet() < 3 ? all / 2 : all);
+
+    assertThat(run.succeeds()).contains("Saved");
+    assertThat(saved.toFile().list()).containsExactly("file");
+    Run.on(node.process().config(), "backup", "--verify", file).succeeds();
   }
 
   /** Over TLS, nginx takes the node's death for a clean end too. */

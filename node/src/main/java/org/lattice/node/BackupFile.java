@@ -64,11 +64,12 @@ public final class BackupFile {
    */
   public static Restored restore(NodeConfig config, InputStream in, boolean keepTokens)
       throws IOException {
-    return restore(config, List.of(in), keepTokens);
+    return restore(config, List.of(in), keepTokens, _ -> {});
   }
 
   /** The same, from a whole backup and those that hold the changes since. */
-  public static Restored restore(NodeConfig config, List<InputStream> backups, boolean keepTokens)
+  public static Restored restore(
+      NodeConfig config, List<InputStream> backups, boolean keepTokens, BackupLoader.Guard guard)
       throws IOException {
     for (InputStream in : backups) {
       checkFirstLine(config, in);
@@ -97,7 +98,7 @@ public final class BackupFile {
               storages.put(shard, data.storage());
               return data.storage();
             };
-        var target = new BackupLoader.Target(config.domain(), config.nodes().size(), empty);
+        var target = new BackupLoader.Target(config.domain(), config.nodes().size(), empty, guard);
         var search = new OldDataSearch(config.domain());
         for (BackupLoader.Loaded shard : BackupLoader.load(backups, target, prepare)) {
           DurableStore store = requireNonNull(storages.get(shard.shard())).store();

@@ -113,6 +113,14 @@ public final class NodeData {
         Files.isDirectory(folder) ? new MapFiles(new FileDisk(folder)).read() : null);
   }
 
+  /** Whether a node has any data, even set aside, by which to know what its domain was. */
+  public static boolean hasPast(NodeConfig config) throws IOException {
+    Path folder = config.paths().data();
+    try (DataFolder _ = lock(config)) {
+      return holdsData(folder) || !setAsideFolders(folder).isEmpty();
+    }
+  }
+
   /** Oldest first. */
   static List<Path> setAsideFolders(Path folder) throws IOException {
     try (var files = Files.list(folder)) {

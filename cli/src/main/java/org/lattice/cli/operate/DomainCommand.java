@@ -27,6 +27,13 @@ abstract class DomainCommand implements Callable<Integer> {
       description = "A node's TOML file (default: $LATTICE_CONFIG, or /etc/lattice/node.toml).")
   private Path file;
 
+  /** No node can take a command just now. */
+  static final class UnservedException extends IOException {
+    UnservedException(String message) {
+      super(message);
+    }
+  }
+
   /** Returns the exit status. */
   abstract int run(NodeConfig config) throws IOException, InterruptedException;
 
@@ -51,7 +58,10 @@ abstract class DomainCommand implements Callable<Integer> {
     return spec.commandLine().getErr();
   }
 
-  /** The configuration's own node if it serves, or else a sibling that does. */
+  /**
+   * The configuration's own node if it serves, or else a sibling that does. While a shard is down
+   * none is ready, and one that serves the root will do.
+   */
   static AdminClient servingNode(NodeConfig config) throws IOException {
     StringBuilder causes = new StringBuilder();
     List<Integer> nodes = new ArrayList<>(config.members().keySet());
@@ -65,10 +75,11 @@ abstract class DomainCommand implements Callable<Integer> {
         causes.append("\n  ").append(e.getMessage());
       }
     }
-    Optional<URI> added = new DomainNodes(config).servingAddedNode();
-    if (added.isPresent()) {
-      return AdminClient.of(config, config.index()).at(added.get());
+    Optional<URI> other = new DomainNodes(config).ask().fittest();
+    if (other.isPresent()) {
+      return AdminClient.of(config, config.index()).at(other.get());
     }
-    throw new IOException("no node of " + config.domain() + " is serving this command:" + causes);
+    throw new UnservedException(
+        "no node of " + config.domain() + " is serving this command:" + causes);
   }
 }

@@ -5,7 +5,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,27 +27,18 @@ final class DomainNodes {
     this.client = AdminClient.of(config, config.index());
     config.members().forEach((node, member) -> urls.put(node, member.url()));
     // The nodes of the configuration may be down or gone, and so name nobody.
-    Optional<ShardMap> map =
-        Files.isReadable(config.paths().data()) ? NodeData.lastMap(config) : Optional.empty();
-    map.stream()
-        .flatMap(one -> one.members().stream())
+    if (Files.isReadable(config.paths().data())) {
+      NodeData.lastMap(config).ifPresent(this::add);
+    }
+  }
+
+  void add(ShardMap map) {
+    map.members()
         .forEach(member -> urls.putIfAbsent(member.getNode(), URI.create(member.getUrl())));
   }
 
   boolean has(int node) {
     return urls.containsKey(node);
-  }
-
-  /** One that the configuration does not name. */
-  Optional<URI> servingAddedNode() {
-    return ask().nodes().stream()
-        .filter(
-            one ->
-                !config.members().containsKey(one.node())
-                    && one.status() != null
-                    && one.status().serving())
-        .map(Answer::url)
-        .findFirst();
   }
 
   DomainStatus ask() {
@@ -86,7 +76,9 @@ final class DomainNodes {
   private Answer askOne(int node, URI url) {
     try {
       NodeStatus status = client.at(url).status();
-      return new Answer(node, url, status.state(), status, null);
+      return status.node() == node
+          ? new Answer(node, url, status.state(), status, null)
+          : new Answer(node, url, "unknown", null, url + " answers as node " + status.node());
     } catch (AdminClient.RefusedException e) {
       String state = e.status() == 401 ? "running, with another admin secret" : "running";
       return new Answer(node, url, state, null, e.getMessage());

@@ -17,12 +17,14 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.admin.NodeStatus;
 import org.lattice.node.admin.Placement;
+import org.lattice.node.shards.ShardLoops;
 import org.lattice.protocol.Protocols;
 
 /** What each of a domain's nodes says of itself, and what that adds up to. */
@@ -42,7 +44,11 @@ record DomainStatus(String domain, List<Answer> nodes) {
   }
 
   private static boolean servesRoot(NodeStatus node) {
-    return node.shards().stream().anyMatch(copy -> copy.shard() == ShardMap.ROOT && copy.serving());
+    return serves(node, ShardMap.ROOT);
+  }
+
+  private static boolean serves(NodeStatus node, int shard) {
+    return node.shards().stream().anyMatch(copy -> copy.shard() == shard && copy.serving());
   }
 
   /** From the node that hears most. */
@@ -71,9 +77,47 @@ record DomainStatus(String domain, List<Answer> nodes) {
   }
 
   /** A node whose history has split from the leader's serves no clients, but keeps the log. */
-  boolean takesPart(int node) {
+  private static boolean takesPart(NodeStatus node) {
+    return node.serving() || !node.split().isEmpty();
+  }
+
+  /**
+   * Whether a sibling keeps every shard that it shares with the node, though others may be down.
+   */
+  boolean standsInFor(int sibling, int node) {
     return statuses()
-        .anyMatch(one -> one.node() == node && (one.serving() || !one.split().isEmpty()));
+        .anyMatch(one -> one.node() == sibling && (takesPart(one) || servesShared(one, node)));
+  }
+
+  private boolean servesShared(NodeStatus sibling, int node) {
+    Optional<Placement> placement = rootsPlacement();
+    return ShardLoops.blamesAShard(sibling.state())
+        && placement.isPresent()
+        && placement.get().shardsOn(node).stream()
+            .filter(shard -> shard.nodes().contains(sibling.node()))
+            .allMatch(shard -> serves(sibling, shard.shard()));
+  }
+
+  /** Another node that keeps any shard going. */
+  Optional<Integer> activeBeside(int node) {
+    return statuses()
+        .filter(one -> takesPart(one) || one.shards().stream().anyMatch(NodeStatus.Shard::serving))
+        .map(NodeStatus::node)
+        .filter(other -> other != node)
+        .findFirst();
+  }
+
+  /** A node that serves every shard, or failing that, the root. */
+  Optional<URI> fittest() {
+    return first(NodeStatus::serving)
+        .or(() -> first(one -> servesRoot(one) && ShardLoops.blamesAShard(one.state())));
+  }
+
+  private Optional<URI> first(Predicate<NodeStatus> wanted) {
+    return nodes.stream()
+        .filter(one -> one.status() != null && wanted.test(one.status()))
+        .map(Answer::url)
+        .findFirst();
   }
 
   boolean isApart(int node, int other) {

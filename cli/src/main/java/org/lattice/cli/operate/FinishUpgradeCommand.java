@@ -1,6 +1,7 @@
 package org.lattice.cli.operate;
 
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.Release;
 import org.lattice.node.admin.AdminClient;
@@ -17,7 +18,8 @@ public final class FinishUpgradeCommand extends DomainCommand {
   int run(NodeConfig config) throws IOException {
     AdminClient node = servingNode(config);
     var status = node.status();
-    if (status.release() == null) {
+    if (status.release() == null
+        || Version.parse(status.release()).compareTo(Version.parse(Release.NUMBER)) < 0) {
       throw new IOException(
           "node %d runs an earlier release; upgrade every node to %s first"
               .formatted(status.node(), Release.NUMBER));

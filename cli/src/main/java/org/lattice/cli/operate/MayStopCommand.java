@@ -42,11 +42,12 @@ public final class MayStopCommand extends DomainCommand {
   }
 
   private static @Nullable String obstacle(DomainStatus status, int self, List<Integer> siblings) {
-    if (siblings.size() == 2 && siblings.stream().noneMatch(status::takesPart)) {
+    if (siblings.size() == 2
+        && siblings.stream().noneMatch(node -> status.standsInFor(node, self))) {
       return "neither sibling is serving";
     }
     for (int node : siblings) {
-      if (!status.takesPart(node)) {
+      if (!status.standsInFor(node, self)) {
         return "node " + node + " is not serving";
       }
     }

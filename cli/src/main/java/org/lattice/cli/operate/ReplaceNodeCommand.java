@@ -16,7 +16,8 @@ public final class ReplaceNodeCommand extends DomainCommand {
   int run(NodeConfig config) throws IOException {
     DomainStatus status = new DomainNodes(config).ask();
     if (config.nodes().size() == 1
-        || !status.siblingsOf(config.index()).stream().allMatch(status::takesPart)) {
+        || !status.siblingsOf(config.index()).stream()
+            .allMatch(node -> status.standsInFor(node, config.index()))) {
       throw new IOException(
           "both other nodes must be serving, or this one may hold the only copy of an edit");
     }

@@ -38,6 +38,8 @@ public final class RestoreCommand extends DomainCommand {
       description = "Confirm that the added nodes that had the root are off, and will stay so.")
   private boolean othersAreOff;
 
+  private boolean mayHaveGrown;
+
   @Override
   int run(NodeConfig config) throws IOException {
     if (config.index() >= ShardMap.SEATS) {
@@ -45,26 +47,18 @@ public final class RestoreCommand extends DomainCommand {
           "a backup is restored on nodes 0, 1 and 2. Empty this one, and add it again afterwards");
     }
     Optional<ShardMap> map = NodeData.lastMap(config);
-    DomainNodes nodes = new DomainNodes(config);
-
-    DomainStatus status = nodes.ask();
-    List<Integer> serving =
-        status.nodes().stream()
-            .map(DomainStatus.Answer::node)
-            .filter(node -> node != config.index() && status.takesPart(node))
-            .toList();
-    if (!serving.isEmpty()) {
-      throw new IOException(
-          ("node %d is serving. To repair one node, use lattice replace-node. To take the whole"
-                  + " domain back to the backup, stop every node first")
-              .formatted(serving.getFirst()));
-    }
+    requireStopped(config, new DomainNodes(config));
     if (map.isPresent()) {
       requireRootStopped(map.get());
     }
+    mayHaveGrown =
+        map.filter(ShardMap::hasGrown).isPresent()
+            || (config.nodes().size() > 1 && !NodeData.hasPast(config));
     long startNanos = System.nanoTime();
     try (var backups = new BackupFiles(err())) {
-      BackupFile.Restored restored = BackupFile.restore(config, backups.open(files), keepTokens);
+      BackupFile.Restored restored =
+          BackupFile.restore(
+              config, backups.open(files), keepTokens, backedUp -> heed(backedUp, map, config));
       restored.aside().ifPresent(aside -> out().println("The old data is in " + aside));
       restored.unreadable().forEach(aside -> out().println("Cannot read the old data in " + aside));
       map.ifPresent(this::nameOldDataElsewhere);
@@ -72,7 +66,7 @@ public final class RestoreCommand extends DomainCommand {
         out().println("This finishes the upgrade: restore and run every node with this release.");
       }
     }
-    if (map.isPresent() && map.get().row().getAdded() > 0) {
+    if (mayHaveGrown) {
       // Added nodes that are cut off stop when the leases that this node gave them end.
       Uninterruptibles.sleepUninterruptibly(
           Duration.ofNanos(startNanos + Fence.LEASE_NANOS - System.nanoTime()));
@@ -91,14 +85,55 @@ public final class RestoreCommand extends DomainCommand {
     return 0;
   }
 
+  private static void requireStopped(NodeConfig config, DomainNodes nodes) throws IOException {
+    Optional<Integer> serving = nodes.ask().activeBeside(config.index());
+    if (serving.isPresent()) {
+      throw new IOException(
+          ("node %d is serving. To repair one node, use lattice replace-node. To take the whole"
+                  + " domain back to the backup, stop every node first")
+              .formatted(serving.get()));
+    }
+  }
+
+  /** The backup may know of added nodes that a new, old or removed node's own map lacks. */
+  private void heed(ShardMap backedUp, Optional<ShardMap> own, NodeConfig config)
+      throws IOException {
+    if (!backedUp.hasGrown() || own.filter(map -> supersedes(map, backedUp, config)).isPresent()) {
+      return;
+    }
+    mayHaveGrown = true;
+    DomainNodes nodes = new DomainNodes(config);
+    nodes.add(backedUp);
+    requireStopped(config, nodes);
+    List<Integer> added =
+        backedUp.members().stream()
+            .map(member -> member.getNode())
+            .filter(node -> node >= ShardMap.SEATS)
+            .toList();
+    // The root may have moved to any of them since.
+    requireOff(added, "may have");
+  }
+
+  /** A map of another origin is that of a restore, which has dealt with those nodes. */
+  private static boolean supersedes(ShardMap own, ShardMap backedUp, NodeConfig config) {
+    return own.member(config.index()) != null
+        && (own.stamp().getOrigin() == backedUp.stamp().getOrigin()
+            ? !ShardMap.isNewer(backedUp.stamp(), own.stamp())
+            : own.stamp().getRestores() > backedUp.stamp().getRestores());
+  }
+
   /** Two of the root's nodes that are only cut off could not tell a restore from a failure. */
   private void requireRootStopped(ShardMap map) throws IOException {
     List<Integer> added =
         map.holding(0).nodes().stream().filter(node -> node >= ShardMap.SEATS).sorted().toList();
+    requireOff(added, "have");
+  }
+
+  private void requireOff(List<Integer> added, String have) throws IOException {
     if (added.size() > 1 && !othersAreOff) {
       throw new IOException(
-          "nodes %s have the root, and would carry on as a second domain. Stop them and move their data folders away, then repeat this with --others-are-off"
-              .formatted(added));
+          "nodes %s %s the root, and would carry on as a second domain. Stop them and move their data folders away, then repeat this with --others-are-off"
+              .formatted(added, have));
     }
   }
 

@@ -43,8 +43,17 @@ public final class BackupLoader {
     Storage of(int shard) throws IOException;
   }
 
+  /** Sees the map that the domain had at the backup, and throws if it must not be restored. */
+  public interface Guard {
+    void check(ShardMap backedUp) throws IOException;
+  }
+
   /** Where backups are restored: on the domain's first nodes. */
-  public record Target(String domain, int nodes, Storages storages) {}
+  public record Target(String domain, int nodes, Storages storages, Guard guard) {
+    public Target(String domain, int nodes, Storages storages) {
+      this(domain, nodes, storages, _ -> {});
+    }
+  }
 
   private interface Reader {
     Backup.Summary read(int shard, InputStream dump, Consumer<Store> look) throws IOException;
@@ -99,6 +108,7 @@ public final class BackupLoader {
                         more.accept(store, shard);
                       }));
             });
+    target.guard().check(last.map);
     if (last.since != null || backups.size() > 1) {
       complete(last, backups, target.domain(), stores);
     }

@@ -313,7 +313,7 @@ public final class AdminClient {
         | MalformedChunkCodingException
         | SocketException
         | SSLException e) {
-      throw new IOException("the download from " + url + " was cut short", e);
+      throw new CutShortException("the download from " + url + " was cut short", e);
     }
   }
 
@@ -492,6 +492,13 @@ public final class AdminClient {
 
   private static String encode(String value) {
     return URLEncoder.encode(value, UTF_8);
+  }
+
+  /** A download broke off. Another may well work. */
+  public static final class CutShortException extends IOException {
+    CutShortException(String message, IOException cause) {
+      super(message, cause);
+    }
   }
 
   /** A certificate or a proxy is in the way, so it is not known whether the node runs. */

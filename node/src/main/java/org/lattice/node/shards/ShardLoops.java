@@ -24,6 +24,7 @@ public record ShardLoops(Shards shards) {
   /** A loop that takes longer is reported as stuck. */
   private static final long PATIENCE_NANOS = SECONDS.toNanos(2);
 
+  private static final String SHARD = "shard ";
   private static final String NO_COPY = "this node has no copy yet";
 
   /** The node's: it serves if all of its copies do. */
@@ -59,17 +60,22 @@ public record ShardLoops(Shards shards) {
           || !hasSeat(shard)
           || (shard.move() != null && shard.move().getTo() == node())) {
         if (whole.serving() && !hasSeat(shard) && !isServedElsewhere(shard)) {
-          whole = whole.idle("shard " + shard.number() + ": no node with a copy serves it");
+          whole = whole.idle(SHARD + shard.number() + ": no node with a copy serves it");
         }
         continue;
       }
       if (shard.number() == ShardMap.ROOT) {
         whole = its;
       } else if (whole.serving() && !its.serving()) {
-        whole = whole.idle("shard " + shard.number() + ": " + its.state());
+        whole = whole.idle(SHARD + shard.number() + ": " + its.state());
       }
     }
     return shards.isStopping() ? whole.idle("stopping") : whole;
+  }
+
+  /** Whether a node in that state is well in itself, and idle only for some shard's sake. */
+  public static boolean blamesAShard(String state) {
+    return state.startsWith(SHARD);
   }
 
   private boolean isServedElsewhere(ShardMap.Shard shard) {
