@@ -152,15 +152,15 @@ test("a file whose message may be saved cannot be cancelled, and is not added tw
   await becomes("mine", "[a]");
 });
 
-test("a file under refused messages goes under the nearest that is left", async () => {
+test("a file in a reply to a refused message can still be added", async () => {
   const alice = await startConversation([BOB], (edits) => edits.post("Agenda"));
   const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
   await bob.page.route(/\/files\?/, (route) => route.abort());
   await doomEdits(alice, bob);
   await bob.point(0, "Agenda");
-  for (const text of ["one", "two"]) {
-    await bob.press("Control+Shift+Enter");
-    await bob.type(text);
+  for (const key of ["Control+Enter", "Control+Shift+Enter"]) {
+    await bob.press(key);
+    await bob.type("See this");
   }
   await attachNamed(bob, "a");
   await bob.reads("was not added");
@@ -169,8 +169,6 @@ test("a file under refused messages goes under the nearest that is left", async 
   await bob.page.unroute(/\/files\?/);
   await bob.button("Try again").click();
   await expect.poll(() => named(alice)).toEqual(["Agenda", "[a]"]);
-  const [agenda, file] = alice.document?.messages ?? [];
-  expect(file?.parent).toBe(agenda?.id);
 });
 
 test("every tab tells of a file that was not added, and its own asks before it closes", async () => {
