@@ -1,5 +1,8 @@
 package org.lattice.simulation;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,15 +25,26 @@ import org.lattice.relay.fault.Uplink;
 public final class SimulatedRelay {
   private static final long MOST_BYTES = 256 << 20;
 
+  /** After this long, the end of a connection that hears nothing hangs up. */
+  private static final long SILENCE_NANOS = 6 * SECOND;
+
   private final Uplink uplink;
   private final Downlink downlink;
   private final Map<String, Claims<Port>> claimants = new LinkedHashMap<>();
   private final Set<SimulatedProcess> disconnected = new HashSet<>();
+  private final Map<SimulatedProcess, Cut> cuts = new HashMap<>();
   private Faults faults = Faults.NONE;
   private Predicate<Parcel> passes = _ -> true;
   private Consumer<Parcel> arrivals = _ -> {};
   private boolean dead;
   private boolean divides = true;
+
+  /** What a link between a process and the relay loses. */
+  public enum Cut {
+    SENT,
+    RECEIVED,
+    BOTH
+  }
 
   SimulatedRelay(SimulatedProcess process) {
     Counters counters = new Counters();
@@ -69,9 +83,24 @@ public final class SimulatedRelay {
     disconnected.add(process);
   }
 
-  /** Ends a {@link #disconnect}. */
+  /**
+   * Frames are lost without a word. If the relay hangs up first, the process does not hear that.
+   */
+  public void cut(SimulatedProcess process, Cut cut) {
+    cuts.put(process, cut);
+    process.schedule(
+        cut == Cut.SENT ? 2 * SILENCE_NANOS : SILENCE_NANOS,
+        () -> {
+          if (cuts.containsKey(process)) {
+            disconnect(process);
+          }
+        });
+  }
+
+  /** Ends a {@link #disconnect} or a {@link #cut}. */
   public void connect(SimulatedProcess process) {
     disconnected.remove(process);
+    cuts.remove(process);
     claimants.values().stream()
         .flatMap(claims -> claims.all().stream())
         .map(Claims.Claim::holder)
@@ -105,7 +134,7 @@ public final class SimulatedRelay {
     Claims<Port> claims = claimsOn(parcel.to());
     claims.release(port -> !port.process.isAlive());
     Port winner = claims.winner(parcel.from(), Port::isConnected);
-    if (winner != null) {
+    if (winner != null && !winner.loses(Cut.RECEIVED)) {
       winner.tell(receiver -> receiver.receive(parcel.from(), parcel.frame()).run());
     }
   }
@@ -127,7 +156,7 @@ public final class SimulatedRelay {
     @Override
     public void send(String to, byte[] frame) {
       Parcel parcel = new Parcel(domain, to, frame);
-      if (isConnected() && passes.test(parcel)) {
+      if (isConnected() && !loses(Cut.SENT) && passes.test(parcel)) {
         uplink.send(parcel);
       }
     }
@@ -153,6 +182,11 @@ public final class SimulatedRelay {
     @Override
     public boolean isConnected() {
       return !dead && !disconnected.contains(process);
+    }
+
+    boolean loses(Cut direction) {
+      Cut cut = cuts.get(process);
+      return cut == direction || cut == Cut.BOTH;
     }
 
     void tell(Consumer<Receiver> news) {

@@ -150,6 +150,11 @@ final class EntryFeed {
     absent = false;
   }
 
+  /** A follower that is not heard cannot pass on its clients' edits, so it must not serve. */
+  private boolean isHeard() {
+    return parts.scope().nanos() - heardNanos < Timing.LAG;
+  }
+
   private Append.Builder begin() {
     // A follower that lacks even the first entry will see that it must rebuild.
     sent = Math.max(sent, log.first());
@@ -162,7 +167,7 @@ final class EntryFeed {
         .setEverywhereIndex(leadership.everywhereIndex())
         .setExpectsEveryone(leadership.expectsEveryone())
         .setAttempt(attempt)
-        .setBacked(leadership.isBacked())
+        .setBacked(leadership.isBacked() && isHeard())
         .setWarm(leadership.isWarm())
         .setBrisk(leadership.isBrisk());
   }
