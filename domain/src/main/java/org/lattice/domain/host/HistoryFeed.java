@@ -80,6 +80,9 @@ final class HistoryFeed {
   /** Those that the peer has been told are coming. */
   private final Set<Unsent> promised = new HashSet<>();
 
+  /** Those of the urgent queue that the peer has asked for, the latest last. */
+  private final LinkedHashSet<Unsent> asked = new LinkedHashSet<>();
+
   private final Alarm gathered;
   private final Alarm liveGap;
   private final PacedSender.Source urgentSource = bytes -> sendPaced(Traffic.URGENT, bytes);
@@ -99,6 +102,9 @@ final class HistoryFeed {
   private int stopped;
   private long liveSentNanos;
   private boolean closed;
+
+  /** The last urgent turn was given out of order. */
+  private boolean jumped;
 
   /** How often {@link #unsent} has gained an entry that no {@link Recipient} was told of. */
   private long untoldEntries;
@@ -387,9 +393,8 @@ final class HistoryFeed {
         break;
       }
       bytes += addNext(entry, packet);
-      if (queue.contains(entry) && !ledger.histories().isUnpacked(entry.conversation, entry.sent)) {
-        // A long history takes turns with the others, so that it hides no short one.
-        queue.addLast(entry);
+      if (entry.finished || !ledger.histories().isUnpacked(entry.conversation, entry.sent)) {
+        endTurn(entry, queue);
       }
     }
     if (steps > 0) {
@@ -397,6 +402,22 @@ final class HistoryFeed {
       link.sendPaced(packet, traffic, packet.getHeadsCount() == 0);
     }
     return !queue.isEmpty() && !cold;
+  }
+
+  /**
+   * A long history takes turns with the others, so that it hides no short one. Every other urgent
+   * turn goes to what was asked for last, so that an open need not wait for a whole backlog.
+   */
+  private void endTurn(Unsent entry, SequencedSet<Unsent> queue) {
+    if (!entry.finished) {
+      queue.addLast(entry);
+    }
+    if (entry.urgency == Urgency.URGENT) {
+      jumped = !jumped && !asked.isEmpty();
+      if (jumped) {
+        queue.addFirst(asked.getLast());
+      }
+    }
   }
 
   /** Of the first in the queue. If it must be read, so are the next few. */
@@ -465,6 +486,7 @@ final class HistoryFeed {
     queue(entry.urgency).remove(entry);
     unsent.remove(entry.conversation);
     promised.remove(entry);
+    asked.remove(entry);
     entry.finished = true;
     return true;
   }
@@ -532,6 +554,10 @@ final class HistoryFeed {
 
   private void move(Unsent entry, Urgency urgency, boolean ahead) {
     queue(entry.urgency).remove(entry);
+    asked.remove(entry);
+    if (urgency == Urgency.URGENT && entry.want != null) {
+      asked.add(entry);
+    }
     entry.urgency = urgency;
     entry.queuedNanos = loop.nanos();
     if (ahead) {
