@@ -2,12 +2,15 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Link;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
 import org.lattice.protocol.proto.FederationProto.Position;
@@ -23,6 +26,7 @@ final class HostPosition {
 
   private final LeaderTerm term;
   private final Link link;
+  private final LatestChange latest;
   private final LongSupplier storableIndex;
   private final IntSupplier stopped;
   private final Alarm store;
@@ -34,9 +38,15 @@ final class HostPosition {
   private Confirmation confirmed = Confirmation.getDefaultInstance();
 
   /** {@code storableIndex} gives the index that fetches hold the stored position at. */
-  HostPosition(LeaderTerm term, Link link, LongSupplier storableIndex, IntSupplier stopped) {
+  HostPosition(
+      LeaderTerm term,
+      Link link,
+      LatestChange latest,
+      LongSupplier storableIndex,
+      IntSupplier stopped) {
     this.term = term;
     this.link = link;
+    this.latest = latest;
     this.storableIndex = storableIndex;
     this.stopped = stopped;
     this.store = new Alarm(term.loop(), this::store);
@@ -74,6 +84,11 @@ final class HostPosition {
    */
   boolean isRewoundTo(long index) {
     return !heardOnConnection && index < heard;
+  }
+
+  /** The next connection is to list everything. */
+  void forget() {
+    heard = 0;
   }
 
   void heard(long index) {
@@ -122,9 +137,11 @@ final class HostPosition {
       stored();
       return;
     }
+    List<Row> rows = new ArrayList<>(List.of(Stored.put(key(), next.toByteString())));
+    latest.row().ifPresent(rows::add);
     term.rounds()
         .addUnhurried(
-            Stored.write(Stored.put(key(), next.toByteString())),
+            Stored.write(rows),
             () -> {
               stored = next;
               stored();

@@ -47,6 +47,7 @@ public final class HostSubscription {
   private final Fetcher fetcher;
   private final Inquiries inquiries;
   private final Survey survey;
+  private final LatestChange latest;
   private final HostPosition position;
   private final Interest interest;
   private final Set<String> stopped = new HashSet<>();
@@ -90,7 +91,8 @@ public final class HostSubscription {
     this.fetcher = new Fetcher(term, fetching, link, link.peer(), new Fetching());
     this.inquiries = new Inquiries(term, fetcher);
     this.survey = new Survey(term.loop(), term.ledger(), link, fetcher);
-    this.position = new HostPosition(term, link, this::storableIndex, stopped::size);
+    this.latest = new LatestChange(term.ledger(), link, fetcher);
+    this.position = new HostPosition(term, link, latest, this::storableIndex, stopped::size);
   }
 
   public void connected() {
@@ -101,6 +103,7 @@ public final class HostSubscription {
     listed = 0;
     listLimit = 0;
     missed = false;
+    latest.connected();
     link.out().setSubscribe(position.subscribe()).addAllWatched(interest.hashes());
     allowListing();
     fetcher.connected();
@@ -191,6 +194,9 @@ public final class HostSubscription {
               }
               position.heard(through);
             }
+            if (page || isAllListed()) {
+              latest.compare(this::suspectRollback);
+            }
             if (isAllListed()) {
               compared.clear();
             }
@@ -245,6 +251,7 @@ public final class HostSubscription {
 
   public void appended(ConversationCopy copy) {
     fetcher.appended(copy);
+    latest.appended(copy);
     if (copy.isBorrowed()) {
       resumeNoted(copy);
     }
@@ -265,6 +272,9 @@ public final class HostSubscription {
    */
   public void stopChanged(ConversationCopy copy) {
     var stop = copy.stop();
+    if (stop != null && latest.isInDoubt(copy.id())) {
+      suspectRollback();
+    }
     if (stop == null ? stopped.remove(copy.id()) : stopped.add(copy.id())) {
       position.confirmSoon();
       if (stop != null) {
@@ -363,7 +373,15 @@ public final class HostSubscription {
         && term.loop().nanos() - servedNanos > OVERDUE_NANOS;
   }
 
+  /** The host may have used the indexes below our position again. */
+  private void suspectRollback() {
+    doubtAll();
+    position.forget();
+    missed();
+  }
+
   private void doubtAll() {
+    latest.forget();
     fetcher.fetches().forEach(fetch -> fetch.sinceIndex = 0);
     survey.start();
   }
@@ -419,7 +437,7 @@ public final class HostSubscription {
 
   /** The last index of the host's log that nothing unfetched and unnoted lies before, or -1. */
   private long storableIndex() {
-    long index = survey.isDone() ? Long.MAX_VALUE : -1;
+    long index = survey.isDone() && !latest.isInDoubt() ? Long.MAX_VALUE : -1;
     for (Fetch fetch : fetcher.fetches()) {
       index = fetch.noted ? index : Math.min(index, fetch.sinceIndex);
     }

@@ -76,7 +76,7 @@ public enum Keys {
    * that index.
    */
   EPOCH('e', Owner.EACH),
-  /** Host: the Position up to which we hold its changes. */
+  /** Host: the Position up to which we hold its changes. Host, "latest": what it changed last. */
   CURSOR('f', Owner.HOME),
   /** Conversation: a filter of its text, which only earlier releases write and read. */
   TRIGRAMS('g', Owner.CONVERSATION),

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Delta;
@@ -157,6 +159,66 @@ class EndedRecoveryTest {
 
     federation.runFor(Duration.ofMinutes(1));
     assertThat(stopped()).extracting(Stopped::conversation).contains(PAD);
+  }
+
+  /** Nor does the length of the host's log. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "3, false", "3, true", "5, true"})
+  void alsoIfTheFollowerIsAwayUntilTheHostHasWrittenMore(int newVersions, boolean restarts) {
+    var user = federation.user(ALICE);
+    federation.enrol(BOB);
+    List<OpenConversation> pads =
+        List.of(user.create("other", ">", List.of(BOB)), user.create("pad", ">", List.of(BOB)));
+    federation.runFor(Duration.ofSeconds(10));
+    List<SimulatedStorage> old = host.nodes().stream().map(node -> node.storage().copy()).toList();
+    pads.forEach(pad -> write(pad, 3));
+    federation.runFor(Duration.ofMinutes(2));
+    user.client().disconnect();
+    federation.linkDown(follower.name());
+    host.nodes().forEach(SimulatedNode::kill);
+    host.nodes().forEach(node -> node.restart(old.get(node.number())));
+    user = federation.user(ALICE);
+    String fresh = user.create("fresh", ">", List.of(BOB)).id();
+    write(user.open("a.test/other"), 3);
+    write(user.open(PAD), newVersions);
+    write(user.create("private", ">", List.of()), 200);
+    if (restarts) {
+      follower.nodes().forEach(SimulatedNode::restart);
+    }
+
+    federation.heal(follower.name());
+
+    federation.runFor(Duration.ofMinutes(1));
+    assertThat(stopped()).extracting(Stopped::conversation).containsOnly(PAD, "a.test/other");
+    var services = requireNonNull(follower.leader().domain().services());
+    assertThat(services.ledger().conversation(fresh).version()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U7: the host uses indexes again that the follower has passed",
+      withExceptions = AssertionError.class)
+  void aFollowerThatLostNothingHearsOfWhatTheRolledBackHostWrote() {
+    federation.enrol(BOB);
+    var _ = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    federation.runFor(Duration.ofSeconds(10));
+    List<SimulatedStorage> old = host.nodes().stream().map(node -> node.storage().copy()).toList();
+    var user = federation.user(ALICE);
+    write(user.create("lost", ">", List.of()), 50);
+    user.client().disconnect();
+    federation.user(BOB).open(PAD).close();
+    federation.runFor(Duration.ofSeconds(10));
+    federation.linkDown(follower.name());
+    host.nodes().forEach(SimulatedNode::kill);
+    host.nodes().forEach(node -> node.restart(old.get(node.number())));
+    String fresh = federation.user(ALICE).create("fresh", ">", List.of(BOB)).id();
+    write(federation.user(ALICE).create("private", ">", List.of()), 200);
+
+    federation.heal(follower.name());
+
+    federation.runFor(Duration.ofMinutes(1));
+    var services = requireNonNull(follower.leader().domain().services());
+    assertThat(services.ledger().conversation(fresh).version()).isOne();
   }
 
   @Test
