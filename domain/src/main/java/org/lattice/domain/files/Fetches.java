@@ -2,7 +2,6 @@ package org.lattice.domain.files;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.base.Throwables;
@@ -26,13 +25,11 @@ import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.schedule.Allowance;
-import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -44,7 +41,7 @@ import org.lattice.protocol.proto.FederationProto.FilePiece;
  * waits, and again from time to time until it has come. That nobody offers it now proves nothing: a
  * holder may yet be invited or trusted, or let this domain in again.
  */
-final class Fetches implements Search.Owner, Ledger.Listener {
+final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
   /** This and the next two are twice as large for files that someone waits for. */
   private static final int MOST_SEARCHES = 512;
 
@@ -55,9 +52,6 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   private static final int GUESSES_A_SECOND = 500;
   private static final long NEW_PATIENCE_NANOS = 120 * SECOND;
   private static final long OLD_PATIENCE_NANOS = 5 * SECOND;
-  private static final long SWEEP_NANOS = 60 * SECOND;
-  private static final int ROWS_PER_STEP = 64;
-  private static final long HURRIED_STEP_NANOS = 100 * MILLI;
 
   private final Loop loop;
   private final FileParts parts;
@@ -75,14 +69,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   /** By domain, the bytes that may be on their way. */
   private final Multiset<String> windows = HashMultiset.create();
 
-  private final Alarm sweepStep;
-  private byte[] sweepFrom = Keys.FILE_DUE.of();
-
-  /** A file has found no room among the searches since this sweep began. */
-  private boolean passedOver;
-
-  /** This sweep is for such files, so it goes as fast as there is room. */
-  private boolean hurried;
+  private final Sweep sweep;
 
   /** The {@code loop} ends with the term. */
   Fetches(Loop loop, FileParts parts, FileStore files, Heirlooms heirlooms, PeerChannels peers) {
@@ -95,11 +82,11 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     this.peers = peers;
     this.guesses = new Allowance(GUESSES_A_SECOND, 4.0 * GUESSES_A_SECOND, loop.nanos());
     this.rests = new Rests(loop);
-    this.sweepStep = new Alarm(loop, this::sweep);
+    this.sweep = new Sweep(loop, ledger, this);
   }
 
   void start() {
-    sweep();
+    sweep.start();
   }
 
   void close() {
@@ -259,7 +246,8 @@ final class Fetches implements Search.Owner, Ledger.Listener {
   }
 
   private @Nullable DueRow due(FileId id) {
-    return FileRows.due(ledger.store(), id.conversation(), id.digest());
+    DueRow row = FileRows.due(ledger.store(), id.conversation(), id.digest());
+    return row == null ? null : heirlooms.withOrigin(id, row);
   }
 
   private void search(FileId id, DueRow due, long patienceNanos, boolean urgent) {
@@ -272,8 +260,7 @@ final class Fetches implements Search.Owner, Ledger.Listener {
 
   /** Some file that is due may have no search. */
   void sweepSoon() {
-    passedOver = true;
-    sweepStep.within(HURRIED_STEP_NANOS);
+    sweep.hurry();
   }
 
   /**
@@ -284,7 +271,9 @@ final class Fetches implements Search.Owner, Ledger.Listener {
       if (search.ageNanos() > OLD_PATIENCE_NANOS
           && !search.isUrgent()
           && (!search.hasOffer() || offered.remove(search))) {
-        passedOver |= search.hasOffer();
+        if (search.hasOffer()) {
+          sweep.hurry();
+        }
         search.end();
       }
     }
@@ -296,37 +285,24 @@ final class Fetches implements Search.Owner, Ledger.Listener {
     return (copy.hosted() || !copy.locals().isEmpty()) && !rests.isResting(id, holders(id, due));
   }
 
-  private void sweep() {
-    // It leaves a step's room for files that are named meanwhile.
-    if (searches.size() > MOST_SEARCHES - 2 * ROWS_PER_STEP) {
+  @Override
+  public boolean findsRoom(int count) {
+    // It leaves as much again for files that are named meanwhile.
+    boolean full = searches.size() > MOST_SEARCHES - 2 * count;
+    if (full) {
       makeRoom();
-      sweepStep.after(HURRIED_STEP_NANOS);
-      return;
     }
-    List<byte[]> keys = new ArrayList<>();
-    Map<FileId, DueRow> rows = new LinkedHashMap<>();
-    ledger
-        .store()
-        .scan(
-            sweepFrom,
-            Keys.end(Keys.FILE_DUE.of()),
-            (key, row) -> {
-              String conversation = Keys.name(key, 1);
-              String digest = Keys.name(key, Keys.FILE_DUE.of(conversation).length);
-              rows.put(new FileId(conversation, digest), Stored.parse(DueRow.parser(), row));
-              return keys.add(key) && keys.size() < ROWS_PER_STEP;
-            });
-    rows.entrySet().removeIf(row -> !isWorthAsking(row.getKey(), row.getValue()));
-    rows.forEach((id, due) -> search(id, due, OLD_PATIENCE_NANOS, false));
-    boolean ended = keys.size() < ROWS_PER_STEP;
-    sweepFrom = ended ? Keys.FILE_DUE.of() : Keys.next(keys.getLast());
-    if (ended) {
-      hurried = passedOver;
-      passedOver = false;
+    return !full;
+  }
+
+  @Override
+  public boolean seek(FileId id, DueRow row) {
+    DueRow due = heirlooms.withOrigin(id, row);
+    boolean worthAsking = isWorthAsking(id, due);
+    if (worthAsking) {
+      search(id, due, OLD_PATIENCE_NANOS, false);
     }
-    long restNanos = ended ? SWEEP_NANOS : OLD_PATIENCE_NANOS;
-    sweepStep.after(
-        hurried || passedOver || (!ended && rows.isEmpty()) ? HURRIED_STEP_NANOS : restNanos);
+    return worthAsking;
   }
 
   private void beginIfRoom(Search search) {

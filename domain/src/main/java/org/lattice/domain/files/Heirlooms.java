@@ -3,20 +3,27 @@ package org.lattice.domain.files;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.lattice.document.Attachment;
+import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileChunk;
 import org.lattice.domain.proto.FilesProto.FileQuestion;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.proto.FederationProto.FileAnswer;
 
 /** The files that a successor takes over from its origin, which may be in another shard. */
@@ -27,6 +34,9 @@ final class Heirlooms {
   private final FileParts parts;
   private final FileStore files;
   private final Function<FileQuestion, CompletableFuture<Fetching>> leader;
+
+  /** By the hash of a conversation's head, what it says that it continues, or nothing. */
+  private final Map<ByteString, String> origins = new LruMap<>(256);
 
   /** {@code leader} has a file of this shard looked for. */
   Heirlooms(
@@ -40,6 +50,34 @@ final class Heirlooms {
 
   void serve(BooleanSupplier serving) {
     parts.gathering().serve(CHUNK, serving, this::stored);
+  }
+
+  /**
+   * A row that was made from history, as after a restore, has no origin. The conversation's first
+   * version may name one, which counts only if the row's author may read it.
+   */
+  DueRow withOrigin(FileId id, DueRow due) {
+    String domain = parts.ledger().domain();
+    if (!due.getOrigin().isEmpty()
+        || !Names.isHostedBy(id.conversation(), domain)
+        || !Names.isAddress(due.getAuthor())
+        || !Names.isAt(due.getAuthor(), domain)) {
+      return due;
+    }
+    ConversationCopy copy = parts.ledger().cache().glance(id.conversation());
+    String origin =
+        copy.version() == 0 ? "" : origins.computeIfAbsent(copy.hash(), _ -> originOf(copy));
+    return due.toBuilder().setOrigin(origin).setOriginIsClaimed(!origin.isEmpty()).build();
+  }
+
+  private String originOf(ConversationCopy copy) {
+    for (Op op : parts.ledger().histories().after(copy, 0).versions().getFirst().entry().ops()) {
+      if (op instanceof Op.SetAttribute set && set.key().equals("origin") && set.value() != null) {
+        String id = set.value().split("#", 2)[0];
+        return Names.isConversation(id) && !id.equals(copy.id()) ? id : "";
+      }
+    }
+    return "";
   }
 
   /** It fails while the origin is itself waiting for the bytes. */

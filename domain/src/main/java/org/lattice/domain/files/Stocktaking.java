@@ -7,8 +7,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.lattice.document.Names;
-import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
@@ -39,10 +37,6 @@ final class Stocktaking {
   private String after = "";
   private String reading = "";
   private long version;
-
-  /** What the conversation that is being read says that it continues, or nothing. */
-  private String origin = "";
-
   private long notedNanos;
 
   Stocktaking(Loop loop, FileParts parts, FileStore files, Runnable found) {
@@ -89,7 +83,6 @@ final class Stocktaking {
       }
       reading = next.getFirst();
       version = 0;
-      origin = "";
     }
     ConversationCopy copy = ledger.cache().glance(reading);
     if (version >= copy.version()) {
@@ -97,9 +90,6 @@ final class Stocktaking {
     }
     Segment segment = ledger.histories().after(copy, version);
     version = segment.end();
-    if (copy.hosted() && segment.after() == 0) {
-      origin = originIn(segment.versions().getFirst().entry().ops());
-    }
     List<CompletableFuture<?>> writes = new ArrayList<>();
     if (segment.outline().mentions()) {
       FileRows.unnoted(ledger.store(), segment)
@@ -111,21 +101,7 @@ final class Stocktaking {
     return writes.isEmpty();
   }
 
-  private String originIn(List<Op> creation) {
-    for (Op op : creation) {
-      if (op instanceof Op.SetAttribute set && set.key().equals("origin") && set.value() != null) {
-        String id = set.value().split("#", 2)[0];
-        return Names.isConversation(id) && !id.equals(reading) ? id : "";
-      }
-    }
-    return "";
-  }
-
-  private CompletableFuture<?> makeDue(String digest, DueRow named) {
-    DueRow due =
-        !origin.isEmpty() && Names.isAt(named.getAuthor(), ledger.domain())
-            ? named.toBuilder().setOrigin(origin).setOriginIsClaimed(true).build()
-            : named;
+  private CompletableFuture<?> makeDue(String digest, DueRow due) {
     byte[] key = Keys.FILE_DUE.of(reading, digest);
     return files.write(
         reading,
