@@ -56,7 +56,7 @@ class IdentityTest extends ShardStory {
       assertNever(this::anotherShardServes);
     }
 
-    assertEachKept(1);
+    assertEachKept(2); // The old root too.
     assertItSaves();
   }
 
@@ -168,6 +168,34 @@ class IdentityTest extends ShardStory {
     assertNever(() -> founders.getFirst().shards().map().hasGrown());
     assertItSaves();
     returning.restart(present);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aRootFromBeforeARestoreIsKept(int number) {
+    SimulatedNode node = returnWithARootFromBeforeARestore(number);
+
+    assertItSaves();
+    federation.runFor(ofSeconds(20));
+
+    assertThat(node.storage().leftBehind()).hasSize(1);
+  }
+
+  private SimulatedNode returnWithARootFromBeforeARestore(int number) {
+    ByteString backup = backUp();
+    founders.forEach(node -> node.setZone(node.number() < 2 ? "first" : "second"));
+    growTo(SEATS + 1);
+    SimulatedNode node = sharded.nodes().get(number);
+    federation.await("the root spreads", () -> rootNodes().containsAll(List.of(2, SEATS)));
+    SimulatedStorage old = node.storage().copy();
+    sharded.restore(backup, SEATS);
+    founders.forEach(founder -> founder.setZone(""));
+    converge();
+    sharded.nodes().get(SEATS).claimFreeBytes(0);
+    sharded.call(root -> root.operator().addNode(sharded.member(SEATS)));
+    converge();
+    node.restart(old);
+    return node;
   }
 
   @Test

@@ -146,6 +146,11 @@ public final class OwnMap {
     }
   }
 
+  boolean isConfigured(Member member) {
+    return configured.stream()
+        .anyMatch(one -> one.getNode() == member.getNode() && one.getUrl().equals(member.getUrl()));
+  }
+
   /** Whether a node with that stamp may be of this domain, as it was last set up or restored. */
   boolean isKin(Stamp other) {
     long own = latest.stamp().getOrigin();

@@ -65,6 +65,9 @@ public final class Posts {
   /** Those whose data has been set aside, or is about to be. */
   private final Set<Integer> aside = ConcurrentHashMap.newKeySet();
 
+  /** That of the map under which the root's data was written. With a seat, its log judges that. */
+  private long rootsOrigin;
+
   /** The node. */
   public interface Owner {
     /** Once for each shard. Its state machine starts before any later task on its loop. */
@@ -144,6 +147,9 @@ public final class Posts {
   public void follow() {
     ShardMap now = map.get();
     held.keySet().removeIf(shard -> !hasSeat(now.seating(shard)));
+    if (rootsOrigin == 0 || rootsOrigin == OwnMap.UNNAMED || hasSeat(now.shard(ShardMap.ROOT))) {
+      rootsOrigin = now.stamp().getOrigin();
+    }
     stored.stream().filter(shard -> now.seating(shard) != null).forEach(this::open);
     for (ShardMap.Shard shard : now.shards()) {
       if (shard.hasGuest(node) || (hasSeat(shard) && !mayYetFork(now, shard))) {
@@ -153,7 +159,7 @@ public final class Posts {
     posts.forEach(
         (shard, watch) -> {
           ShardMap.Shard placed = now.seating(shard);
-          if (isSetAside(shard)) {
+          if (isSetAside(shard) || isForeignRoot(shard)) {
             watch.follow(new ShardMap.Shard(shard, KeyRange.NONE, List.of(), null));
           } else if (placed != null) {
             watch.follow(placed);
@@ -198,7 +204,14 @@ public final class Posts {
   /** Only on the word of the three nodes that have the shard now, and not on the map's alone. */
   private boolean isSpare(int shard) {
     ShardMap.Shard placed = map.get().shard(shard);
-    return placed != null && !hasSeat(placed) && roll.canSpare(placed, node);
+    return placed != null
+        && !hasSeat(placed)
+        && !isForeignRoot(shard)
+        && roll.canSpare(placed, node);
+  }
+
+  private boolean isForeignRoot(int shard) {
+    return shard == ShardMap.ROOT && isForeign(rootsOrigin, map.get().stamp().getOrigin());
   }
 
   private static boolean isForeign(long setup, long origin) {
@@ -264,14 +277,28 @@ public final class Posts {
       post.loop().execute(post::eraseIndex);
     }
 
+    /** Before it is erased as spare, or written over by a guest. */
+    private void setAsideIfForeignRoot() {
+      ShardMap now = map.get();
+      if (!stopped && isForeignRoot(shard) && roll.hasServingRoot(now)) {
+        whileStopped(
+            storage -> !storage.disk().list().isEmpty() && move(storage),
+            _ -> {
+              rootsOrigin = now.stamp().getOrigin();
+              Posts.this.follow();
+            });
+      }
+    }
+
     /** It may have been rebuilt since it was read. */
     private boolean moveIfForeign(Storage storage, long origin) {
-      boolean foreign = isForeign(Epochs.setup(storage.store()), origin);
-      if (foreign) {
-        storage.store().close();
-        Erasure.setAside(storage);
-      }
-      return foreign;
+      return isForeign(Epochs.setup(storage.store()), origin) && move(storage);
+    }
+
+    private static boolean move(Storage storage) {
+      storage.store().close();
+      Erasure.setAside(storage);
+      return true;
     }
 
     private <T> void whileStopped(Function<Storage, T> job, Consumer<@Nullable T> done) {
@@ -298,6 +325,7 @@ public final class Posts {
           () -> {
             reported(shard, report);
             setAsideIfForeign();
+            setAsideIfForeignRoot();
             if (report != null && isSpare(shard)) {
               post.loop().execute(post::erase);
             }

@@ -52,12 +52,8 @@ final class Rivals {
 
   /** Its number may be another machine's there. */
   boolean listsThisNode(NodeReport report) {
-    NodeReport mine = kin.report(self);
-    return mine != null
-        && report.getMap().getMembersList().stream()
-            .anyMatch(
-                member ->
-                    member.getNode() == self && member.getUrl().equals(mine.getSelf().getUrl()));
+    return report.getMap().getMembersList().stream()
+        .anyMatch(member -> member.getNode() == self && own.isConfigured(member));
   }
 
   /** Several added nodes that agree may be the ones with the right disks. */

@@ -70,8 +70,10 @@ public final class ShardFolders {
       Folders.sync(all);
       Folders.sync(root);
       for (String part : PARTS) {
+        // Made first, so that a full disk does not leave the shard without one.
+        Path empty = Files.createDirectory(aside.resolve("empty"));
         Files.move(of(shard).resolve(part), aside.resolve(part), ATOMIC_MOVE);
-        Files.createDirectory(of(shard).resolve(part));
+        Files.move(empty, of(shard).resolve(part), ATOMIC_MOVE);
         Folders.sync(aside);
         Folders.sync(of(shard));
       }

@@ -86,18 +86,18 @@ final class Lineages {
 
   /**
    * Whether the other two have a leader, which took an operator's command or a third node's vote.
-   * Without a leader they may be the ones with old disks.
+   * Without one or a later era, they may be the ones with old disks.
    */
   boolean overrule(int node) {
     Report own = holders.get(node);
-    if (own == null || own.getFresh() || conflict() == null) {
+    if (own == null || own.getFresh()) {
       return false;
     }
     Predicate<Report> other = report -> report.getOrigin() != own.getOrigin();
 
     return origins(other) == 1
         && nodes(other).size() == 2
-        && !nodes(other.and(Report::getLeader)).isEmpty();
+        && (conflict() == null || !nodes(other.and(Report::getLeader)).isEmpty());
   }
 
   private static long restores(Report report) {

@@ -283,7 +283,7 @@ final class Standing {
   }
 
   private void breakSilenceIfReady() {
-    if (silent && unheardPeer() == NOBODY && conflict() == null) {
+    if (silent && unheardPeer() == NOBODY && conflict() == null && !isOverruled()) {
       silent = false;
       scope.join(Sets.filter(reports.keySet(), peer -> !isExcused(peer)));
       if (isNewDomain()) {

@@ -1,0 +1,14 @@
+# 98.1 to 98.4: What the fix of 66.5 left or caused
+
+**Found by** the core tester, who was asked to break [that fix](66.5-one-old-disk-waited-for-the-operator.md).
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| 98.1 | A founder with its folder from before the first restore still erased it. | The others had a later era, so there was no conflict, and an ordinary rebuild followed. | Any copy of another origin that gives way is set aside. |
+| 98.2 | An added node that was listed again erased its old root. | Only a seat's log judged the root. A guest wrote over it, and a spare one was erased. | A root without a seat idles once its node takes a map of another origin, and is set aside when that map's root serves. |
+| 98.3 | A pause made such a node stop for good. | It read its own URL from its last report, which had expired. | It goes by its configuration. |
+| 98.4 | A disk that filled meanwhile left the node down. | `log` was moved, and no new one could be made. | The new one is made first. |
+
+**Tests.** `IdentityTest` for the first two, which failed before, and the tester's four scripts in `tests/system`.
+
+**What remains.** 98.2's mark is in memory. A node that restarts in the moment between taking the map and setting its root aside, or cannot open that root, still erases it. That has no test.
