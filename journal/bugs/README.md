@@ -450,6 +450,59 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 88.4 | [Enter after a quoted name mentioned it](88.4-enter-after-a-quoted-name.md) |
 | 89.1 | [Two wrong folders made the right node set its shard aside](89.1-the-right-node-set-its-shard-aside.md) |
 | 90.1 to 90.5 | [What the fixes of access left or caused](90-after-the-fixes-of-access.md) |
+| 66.5 and 91.1 | [One old disk waited for the operator, or was erased](66.5-one-old-disk-waited-for-the-operator.md) |
+| The rest of 80.14 | [A new node lacked revocations while the directory was down](80.14-old-export-and-no-directory.md) |
+| 83.6 | [Searches missed parts of names, people, and files' names](83.6-searches-missed-names.md) |
+| 87.9 | [A slow clock at a shard's leader sorted its news too low](87.9-a-shards-clock-misplaced-its-news.md) |
+| 90.1 | [A dismissal behind a held removal made the removed person owner](90.1-dismissal-behind-a-held-removal.md) |
+| 90.2 | [A restore showed conversations that a block had hidden](90.2-restore-shows-what-a-block-hid.md) |
+| 90.3 | [A long list of passwords, or a large group, got 503 on every try](90.3-long-lists-got-503.md) |
+| 90.4 | [An account that was disabled and then deleted could never be enabled](90.4-deleted-account-could-not-be-enabled.md) |
+| 90.5 | [A link could leave the directory's reach](90.5-a-leavers-link.md) |
+| 91.2 and 91.3 | [A split and a forwarded call were refused over a passing change](91.2-passing-changes.md) |
+| 91.4 | [After the browser closed its database, typing was never stored again](91.4-a-write-that-never-ended.md) |
+| 92.1 | [A post to a successor chose its id from an empty copy](92.1-a-post-chose-its-id-from-an-empty-copy.md) |
+| 92.2 | [A saved hook's repeat got `key_reused` across the upgrade](92.2-repeats-across-the-upgrade.md) |
+| 92.3 | [More words and addresses that hooks and Markdown dropped](92.3-more-that-markup-dropped.md) |
+| 92.4, 92.6 | [A file that became a message of its own was posted after Cancel, or never](92.4-late-files-that-become-messages.md) |
+| 92.5 | [Moving a line by cut and paste ended its unread mention](92.5-cut-and-paste-ended-a-mention.md) |
+| 93.3 | [A private reply took back someone who was out of it and its parent](93.3-private-reply-took-someone-back.md) |
+| 93.4, 93.6, 93.8 | [Dismissals went by an old copy](93.4-dismissals-went-by-an-old-copy.md) |
+| 93.7 | [A blocked inviter kept someone listed as the only owner](93.7-blocked-inviter-kept-the-last-owner.md) |
+| 93.9 | [Borrowed history shuffled a restored domain's inboxes](93.9-borrowed-history-shuffled-inboxes.md) |
+| 94.1 and 94.2 | [A few large conversations ended a small node](94.1-large-documents-at-once.md) |
+| Beside 94.3 | [A follower that its leader did not hear went on serving](94.3-follower-whom-its-leader-does-not-hear.md) |
+| 94.3 | [A leader that the relay did not hear kept the lead](94.3-leader-whom-the-relay-does-not-hear.md) |
+| 94.4 | [A conversation within a small host's limit froze](94.4-a-full-conversation-froze.md) |
+| 94.5 | [One account's waiting calls shut out its address](94.5-waiting-calls-by-address.md) |
+| 94.6 | [Each home had the whole node's credit and buffers](94.6-buffers-for-each-shard.md) |
+| 95.1 | [Blocking a host that was gone stopped its loans](95.1-blocking-a-gone-host-stopped-its-loans.md) |
+| 95.2 | [A successor that a restore brought back lacked its origin's files](95.2-restored-successor-lacked-its-origins-files.md) |
+| 95.3 | [After a restart, a silent host's files held up every other peer's](95.3-silent-hosts-files-after-a-restart.md) |
+| 96.1 | [A leap came long after `Resumed`](96.1-a-leap-came-late.md) |
+| 96.2 | [`lattice up` took over a minute to stop](96.2-up-was-slow-to-stop.md) |
+| 97.1 | [While one shard was down, no command worked](97.1-commands-refused-while-a-shard-is-down.md) |
+| 97.3 | [A restore that was tried with two backups, and given up, ended hooks](97.3-abandoned-restore-of-two-backups.md) |
+| 97.4 | [A successor's repeat got 503 while the origin's host was away](97.4-successors-repeat-waits-for-the-host.md) |
+| 97.5 | [During the upgrade, one keys folder was said to differ from itself](97.5-same-keys-differ-between-releases.md) |
+| 97.6 | [An address was called undelivered before the directory had been read](97.6-undelivered-before-the-directory.md) |
+| 98.1 to 98.4 | [What the fix of 66.5 left or caused](98-after-the-fix-of-66.5.md) |
+| R7 | [A crowd's searches starved](R7-a-crowds-searches-starved.md) |
+| U1 | [Added nodes went on as a second domain after a restore](U1-added-nodes-outlive-a-restore.md) |
+| U15 | [A split multiplied the quotas for files](U15-counts-at-each-shard.md) |
+| U17 | [What a recovery cannot tell from the truth](U17-forgeries-in-a-recovery.md) |
+| U19 | [Ten smaller holes](U19-smaller-holes.md) |
+| U2 | [A process without the machine's memory left a stale voucher](U2-stale-vouchers-without-memory.md) |
+| U28 | [A new domain that began with two releases lost its old node](U28-a-new-domain-of-two-releases.md) |
+| U29 | [A backup broke off when a copy that it read was moved or restarted](U29-a-backup-breaks-off.md) |
+| U33 | [Tokens that should have ended were welcomed](U33-one-password-in-two-calls.md) |
+| U34 | [Three answers that are briefly wrong](U34-briefly-wrong-answers.md) |
+| U36 | [An operator's call that meets an election](U36-calls-that-meet-an-election.md) |
+| U38 | [Nine small faults that had been accepted](U38-small-faults.md) |
+| U4, U5, U20, U22, U25 and U26 | [Rows of the log and the map that stay](U4-rows-of-the-log-that-stay.md) |
+| U41 | [Answers to opens waited behind backlogs](U41-opens-behind-a-backlog.md) |
+| U7 | [A follower that was away did not notice a rolled-back host](U7-follower-that-was-away-missed-a-rollback.md) |
+| - | [What the testers of a rollout and of access saw once](rollout-seen-once.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
 | Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |
 | Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |
