@@ -1,9 +1,7 @@
 package org.lattice.domain.ledger;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,13 +16,11 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Round;
-import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.ShardProto.Holding;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.KeyRange;
-import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
@@ -40,14 +36,8 @@ import org.lattice.trust.Keyring;
  * listener hears of is on two disks and may be shown, pushed or acknowledged.
  */
 public final class Ledger {
-  /**
-   * Release 0.4.0 writes logged rows again, so nothing can say how far they are while it may run.
-   */
-  private static final int FORMAT_WITH_ROWS_THROUGH = 5;
-
   private final String domain;
   private final int shard;
-  private final EntryStore entryStore;
   private final HeldRows store;
   private final Worker aside;
   private final KeyClock keyClock;
@@ -66,6 +56,7 @@ public final class Ledger {
   private final Invitations invitations;
   private final Access access;
   private final Divergences divergences;
+  private final EntryDecider decider;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
   private final Keyring trust;
@@ -80,9 +71,6 @@ public final class Ledger {
   private int format = StoreFormat.UNRAISED;
   private long outboxBytes;
   private long appliedIndex;
-  private long unheardIndex;
-  private long rowsThrough;
-  private long entries;
   private long countedChecks;
 
   /** Hears of a log entry's effects once all of them have happened. */
@@ -139,7 +127,7 @@ public final class Ledger {
       @Nullable Signatures borrowed) {
     this.domain = settings.domain();
     this.shard = settings.shard();
-    this.entryStore = new EntryStore(whole);
+    EntryStore entryStore = new EntryStore(whole);
     this.store = new HeldRows(entryStore, domain, shard);
     this.aside = loop.guard(aside);
     this.trust = keyring;
@@ -165,15 +153,14 @@ public final class Ledger {
     this.invitations = new Invitations(store);
     this.access = new Access(invitations);
     this.divergences = new Divergences(store, histories);
+    this.decider = new EntryDecider(this, entryStore, store, cache);
   }
 
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     appliedIndex = index;
-    unheardIndex = index;
     format = SettledMark.format(store);
-    byte[] through = store.get(Keys.ROWS_THROUGH.of());
-    rowsThrough = through == null ? 0 : Longs.fromByteArray(through);
+    decider.open(index);
     packer.formatIs(format);
     store.open(aside);
     cache.restores().open();
@@ -196,7 +183,7 @@ public final class Ledger {
     }
     listeners.forEach(listener -> listener.applying(round));
     List<ConversationCopy> copies = new ArrayList<>(round.getCommandsCount());
-    Split split = entryStore.<@Nullable Split>atomically(() -> decide(index, round, copies));
+    Split split = decider.decide(index, round, copies);
     appliedIndex = index;
     for (Consumer<Listener> event : events) {
       for (int i = 0; i < listeners.size(); i++) {
@@ -206,63 +193,6 @@ public final class Ledger {
     events.clear();
     cache.applied(index, copies);
     countSignatureChecks();
-    return split;
-  }
-
-  /**
-   * Adds the copies that the entry has commands for. One whose commands used a shared row is stored
-   * with the entry's rows, so that those commands are never applied again.
-   */
-  private @Nullable Split decide(long index, Round round, List<ConversationCopy> copies) {
-    List<Command> commands = round.getCommandsList();
-    @Nullable ConversationCopy[] named = copies(commands);
-    Set<ConversationCopy> unrepeatable = new LinkedHashSet<>();
-    Split split = null;
-    for (int i = 0; i < named.length; i++) {
-      Command command = commands.get(i);
-      ConversationCopy copy = named[i];
-      if (command.hasRows()) {
-        if (!write(command.getRows().getRowsList(), round.getFormat(), index, i)) {
-          continue;
-        }
-      } else if (command.hasSplit()) {
-        split = isDue(command.getSplit()) ? command.getSplit() : split;
-      } else if (copy == null) {
-        continue; // It was on its way when its conversation moved. Its sender repeats it there.
-      } else if (index > copy.storedIndex) {
-        if (copy.application == null) {
-          copy.application = new Application(this, copy, index, round);
-          copies.add(copy);
-        }
-        long uses = entryStore.sharedUses();
-        copy.application.apply(command);
-        if (entryStore.sharedUses() != uses) {
-          unrepeatable.add(copy);
-        }
-      } else {
-        unheardIndex = index;
-      }
-      if (command.hasRows() || command.getTicket() != 0) {
-        announce(listener -> listener.applied(command));
-      }
-    }
-    for (ConversationCopy copy : copies) {
-      Application application = requireNonNull(copy.application);
-      copy.application = null;
-      long uses = entryStore.sharedUses();
-      application.finish();
-      if (entryStore.sharedUses() != uses) {
-        unrepeatable.add(copy);
-      }
-      entries += copy.version - application.startVersion();
-      countOutbox(copy);
-    }
-    unrepeatable.removeIf(copy -> !copy.dirty());
-    if (!unrepeatable.isEmpty()) {
-      unrepeatable.forEach(copy -> copy.hurried = true);
-      cache.flush(List.copyOf(unrepeatable));
-      unrepeatable.forEach(copy -> copy.hurried = false);
-    }
     return split;
   }
 
@@ -333,7 +263,7 @@ public final class Ledger {
 
   /** Listeners have heard every effect of the entries after this one. */
   public long unheardIndex() {
-    return unheardIndex;
+    return decider.unheardIndex();
   }
 
   public long appliedIndex() {
@@ -342,7 +272,7 @@ public final class Ledger {
 
   /** How many entries this node has added to histories since it started. */
   public long entries() {
-    return entries;
+    return decider.historyEntries();
   }
 
   /** The trusted domains that share or shared a conversation with this one, in order. */
@@ -490,70 +420,13 @@ public final class Ledger {
     }
   }
 
-  /** One that is repeated or replayed finds its key gone. */
-  private boolean isDue(Split split) {
-    return split.getParent() == shard && keys().canSplitAt(split.getKey());
-  }
-
-  /**
-   * Each command's copy, if this shard holds one. Looked up together, so that their waits for
-   * memory overlap.
-   */
-  private @Nullable ConversationCopy[] copies(List<Command> commands) {
-    @Nullable ConversationCopy[] copies = new ConversationCopy[commands.size()];
-    for (int i = 0; i < copies.length; i++) {
-      Command command = commands.get(i);
-      String id = command.getConversation();
-      if (!command.hasRows() && !command.hasSplit() && holds(id)) {
-        copies[i] = command.hasLeadersHead() ? cache.glance(id) : cache.get(id);
-      }
-    }
-    return copies;
-  }
-
-  /**
-   * Returns whether all of them are this shard's. Those that are, are written in any case, unless
-   * the store has had them: they would then undo what later commands did.
-   */
-  private boolean write(List<Row> rows, int entryFormat, long index, int place) {
-    Store.Batch batch = new Store.Batch();
-    for (Row row : rows) {
-      byte[] key = row.getKey().toByteArray();
-      if (!store.holdsRow(key)) {
-        continue;
-      }
-      String reliant = Vouchings.reliant(row);
-      if (reliant != null) {
-        vouchings.changing(cache.get(reliant));
-      }
-      if (row.hasValue()) {
-        batch.put(key, Invitations.dated(row, index));
-      } else {
-        batch.delete(key);
-      }
-      cache.restores().written(row);
-    }
-    boolean all = batch.size() == rows.size();
-    if (index <= rowsThrough) {
-      return all;
-    }
-    if (entryFormat >= FORMAT_WITH_ROWS_THROUGH) {
-      batch.put(Keys.ROWS_THROUGH.of(), Longs.toByteArray(index));
-    }
-    if (shard == ShardMap.ROOT && !store.isWhole()) {
-      AccountFeed.add(rows, index, place, batch);
-    }
-    store.write(batch);
-    return all;
-  }
-
   private void countSignatureChecks() {
     long checks = signers.verifier.signatureChecks();
     signatureChecks.add(checks - countedChecks);
     countedChecks = checks;
   }
 
-  private void countOutbox(ConversationCopy copy) {
+  void countOutbox(ConversationCopy copy) {
     long bytes = copy.outbox.bytes();
     if (bytes > 0 && copy.countedOutboxBytes == 0) {
       outboxes.add(copy);
