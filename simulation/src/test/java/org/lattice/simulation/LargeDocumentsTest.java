@@ -1,21 +1,32 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.program.People;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.service.Services;
+import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Signer;
 
 /** Each conversation weighs most of a small node's cache, so two never fit together. */
 class LargeDocumentsTest {
@@ -78,6 +89,51 @@ class LargeDocumentsTest {
         () -> copies(node).stream().filter(copy -> copy.version() == 3).count() == CONVERSATIONS);
     // One entry makes each of them, so two more can arise before the first has left.
     assertThat(mostInMemory).isLessThan(3 * SMALL.cacheBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it loads each document without waiting for room",
+      withExceptions = AssertionError.class)
+  void looksForDisabledMembersTakeTurns() {
+    splitAndFill();
+    SimulatedNode node = host.leader();
+    host.call(domain -> domain.accounts().disable("alice"));
+    federation.runFor(ofSeconds(100));
+
+    for (String id : ids) {
+      var ledger = requireNonNull(node.domainOf(id).services()).ledger();
+      var _ = People.absent(ledger, id, Map.of());
+    }
+
+    watch(node, () -> true);
+    assertThat(mostInMemory).isLessThanOrEqualTo(SMALL.cacheBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it loads each document without waiting for room",
+      withExceptions = AssertionError.class)
+  void checksOfAKeyUnderAWrongClockTakeTurns() {
+    splitAndFill();
+    SimulatedNode node = host.leader();
+    Signer ended = federation.trust().expire("b.test", node.process().wallMillis() + 90_000);
+    federation.runFor(ofSeconds(150));
+    node.moveClock(-120_000);
+    ScopedLoop loop = new ScopedLoop(node.process());
+    ReplicatedLog unusedLog = Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> false);
+
+    for (String id : ids) {
+      var ledger = requireNonNull(node.domainOf(id).services()).ledger();
+      var rounds = new Rounds(loop, unusedLog, 1, ledger.format());
+      var gate = new SignerGate(loop, ledger, federation.trust().keyring("a.test"), rounds);
+      Submission.Builder submission = Submission.newBuilder();
+      submission.addDeltasBuilder().setConversation(id);
+      var _ = gate.takesDeltas(ended, submission.build());
+    }
+
+    watch(node, () -> true);
+    assertThat(mostInMemory).isLessThanOrEqualTo(SMALL.cacheBytes());
   }
 
   private void readAllAtOnce(SimulatedNode node, String reader) {

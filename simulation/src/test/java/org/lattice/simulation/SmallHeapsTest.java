@@ -7,25 +7,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
+import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.inbox.Choices;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.Attentions;
+import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.program.Write;
 import org.lattice.domain.setup.Settings;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -117,6 +125,60 @@ class SmallHeapsTest {
         .extracting(Summary::id)
         .containsExactly(large, small);
     assertThat(copy(node, large).stop()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a write needs the document", withExceptions = AssertionError.class)
+  void aMemberLeavesAConversationThatIsTooLargeForItsNode() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    SimulatedNode node = federation.domain("b.test").leader();
+    var write =
+        new Write(
+            node.domain(),
+            node.process(),
+            new Write.Caller(BOB, federation.account(BOB).token(), "leave", 10_000));
+
+    assertSucceeds(
+        federation, write.apply(id, new Change.Plain(List.of(new Op.RemoveParticipant(BOB)))));
+
+    assertThat(federation.user(ALICE).open(id).document().role(BOB)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a choice needs the document", withExceptions = AssertionError.class)
+  void aMemberArchivesAConversationThatIsTooLargeForItsNode() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    SimulatedNode node = federation.domain("b.test").leader();
+    Choices archived = new Choices(null, true, null, null);
+
+    assertSucceeds(federation, new Attentions(node.domain(), BOB, id).choose(archived));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a read mark needs the document", withExceptions = AssertionError.class)
+  void aMemberMarksReadAConversationThatIsTooLargeForItsNode() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    SimulatedNode node = federation.domain("b.test").leader();
+
+    assertSucceeds(federation, new Inbox(node.domain(), BOB).markRead(id, 10));
+
+    var ledger = requireNonNull(node.domain().services()).ledger();
+    assertThat(ReadMarks.version(ledger, BOB, copy(node, id))).isEqualTo(10);
+  }
+
+  private static String shareTooLarge(Federation federation) {
+    String id = create(federation, "large", 9);
+    SimulatedNode node = federation.domain("b.test").leader();
+    federation.await("it has all", () -> copy(node, id).version() == 10);
+    return id;
+  }
+
+  private static void assertSucceeds(Federation federation, CompletableFuture<?> call) {
+    federation.await("it is answered", call::isDone);
+    assertThat(call).isCompleted();
   }
 
   @Test
