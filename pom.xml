@@ -238,7 +238,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx6g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path="${project.basedir}/../platform/target/native"</argLine>
+          <argLine>-Xmx10g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path="${project.basedir}/../platform/target/native"</argLine>
           <!-- A JVM for every eight cores, since one test may start a dozen more. -->
           <forkCount>0.125C</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -461,6 +461,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 90.5 | [A link could leave the directory's reach](90.5-a-leavers-link.md) |
 | 91.2 and 91.3 | [A split and a forwarded call were refused over a passing change](91.2-passing-changes.md) |
 | 91.4 | [After the browser closed its database, typing was never stored again](91.4-a-write-that-never-ended.md) |
+| 91.5 and 91.6 | [Maps that came too early](91.5-an-early-node-was-never-added.md) |
 | 92.1 | [A post to a successor chose its id from an empty copy](92.1-a-post-chose-its-id-from-an-empty-copy.md) |
 | 92.2 | [A saved hook's repeat got `key_reused` across the upgrade](92.2-repeats-across-the-upgrade.md) |
 | 92.3 | [More words and addresses that hooks and Markdown dropped](92.3-more-that-markup-dropped.md) |

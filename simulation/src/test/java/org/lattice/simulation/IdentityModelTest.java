@@ -19,7 +19,7 @@ class IdentityModelTest {
     int steps = Integer.getInteger("lattice.steps", 2);
 
     List<String> failures =
-        Lists.cartesianProduct(Collections.nCopies(steps, List.of(Step.values()))).parallelStream()
+        Lists.cartesianProduct(Collections.nCopies(steps, List.of(Step.values()))).stream()
             .filter(IdentityModel::isPossible)
             .flatMap(IdentityModelTest::failureOf)
             .toList();

@@ -73,6 +73,23 @@ class IdentityTest extends ShardStory {
   }
 
   @Test
+  void norDoesOneThatASiblingSendsWhileTheRootOpens() {
+    ByteString backup = backUp();
+    growTo(SEATS + 1);
+    founders.get(1).kill();
+    sharded.call(root -> root.operator().setDraining(1, true));
+    federation.await("its seat moves", ofMinutes(15), () -> !rootNodes().contains(1));
+    federation.runFor(ofSeconds(1));
+
+    sharded.restoreOnlyRoots(backup);
+    founders.forEach(node -> node.storage().setLatency(ofMillis(node.number() == 1 ? 200 : 20)));
+    federation.runFor(ofSeconds(10));
+    founders.forEach(node -> node.storage().setLatency(ofMillis(1)));
+
+    assertItSaves();
+  }
+
+  @Test
   void aSplitTakesNoFolderThatWasLeftBehind() {
     leaveFoldersInAGrownDomain(founders.subList(1, SEATS));
     while (!sharded.leader().equals(founders.getFirst())) {
@@ -196,6 +213,15 @@ class IdentityTest extends ShardStory {
     converge();
     node.restart(old);
     return node;
+  }
+
+  @Test
+  void aNodeThatHasYetToBeAddedIsNotToldThatItWasRemoved() {
+    growTo(SEATS + 1);
+
+    SimulatedNode early = sharded.startAnother();
+
+    assertNever(() -> early.shards().map().hasChanged());
   }
 
   @Test

@@ -97,7 +97,7 @@ public final class Gossip implements Siblings.Receiver {
     }
     if (own.get().member(node) != null) {
       roll.heard(node, report.toBuilder().clearMap().build());
-    } else if (lacksMap(report)) {
+    } else if (lacksMap(report) && node < ShardMap.SEATS + own.get().row().getAdded()) {
       tell(node, ownReport(), report, true); // It has been removed.
     }
   }

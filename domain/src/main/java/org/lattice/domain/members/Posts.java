@@ -68,6 +68,8 @@ public final class Posts {
   /** That of the map under which the root's data was written. With a seat, its log judges that. */
   private long rootsOrigin;
 
+  private boolean rootIsRead;
+
   /** The node. */
   public interface Owner {
     /** Once for each shard. Its state machine starts before any later task on its loop. */
@@ -107,11 +109,8 @@ public final class Posts {
     stored.forEach(this::open);
     posts.forEach(
         (shard, watch) -> {
-          ShardMap.Shard placed = map.get().seating(shard);
-          if (placed == null) {
+          if (map.get().seating(shard) == null) {
             watch.read();
-          } else if (shard == ShardMap.ROOT && node < ShardMap.SEATS && !hasSeat(placed)) {
-            watch.readRoot();
           }
         });
   }
@@ -140,6 +139,7 @@ public final class Posts {
 
   public void holds(int shard, KeyRange keys) {
     held.put(shard, keys);
+    rootIsRead |= shard == ShardMap.ROOT;
     follow();
   }
 
@@ -159,6 +159,10 @@ public final class Posts {
     posts.forEach(
         (shard, watch) -> {
           ShardMap.Shard placed = now.seating(shard);
+          if (shard == ShardMap.ROOT && node < ShardMap.SEATS && !hasSeat(placed) && !rootIsRead) {
+            rootIsRead = true;
+            watch.readRoot();
+          }
           if (isSetAside(shard) || isForeignRoot(shard)) {
             watch.follow(new ShardMap.Shard(shard, KeyRange.NONE, List.of(), null));
           } else if (placed != null) {
