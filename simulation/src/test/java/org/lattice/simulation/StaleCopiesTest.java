@@ -84,6 +84,24 @@ class StaleCopiesTest extends CallStory {
     assertThat(roles(ANN)).containsOnlyKeys(ANN, BEA).containsValue(Role.OWNER);
   }
 
+  @ParameterizedTest
+  @CsvSource({"READER,OWNER", "EDITOR,OWNER", "READER,EDITOR"})
+  void aDismissalIgnoresAHeldRemovalThatItsAuthorMayNotMake(Role beas, Role alices) {
+    federation.account(BEA);
+    save(new Op.SetParticipant(BEA, beas));
+    save(new Op.SetParticipant(BOB, Role.OWNER));
+    save(new Op.SetParticipant(ALICE, alices));
+    slowDown();
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(ALICE)));
+    var held = write(BEA, "removal").apply(PAD, removal);
+    federation.runFor(ofMillis(100));
+
+    assertThat(answer(byBob("behind", PAD, new Op.RemoveParticipant(BOB)))).isEqualTo("ok");
+
+    assertThat(answer(held)).isEqualTo("forbidden");
+    assertThat(roles(ANN)).isEqualTo(Map.of(ALICE, Role.OWNER, ANN, Role.EDITOR, BEA, beas));
+  }
+
   @Test
   void aChangeOfRoleDoesNotUndoAColleaguesHeldRemoval() {
     Op lower = new Op.SetParticipant(ANN, Role.READER);

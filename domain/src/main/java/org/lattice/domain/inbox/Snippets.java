@@ -1,8 +1,9 @@
 package org.lattice.domain.inbox;
 
 import com.google.common.base.CharMatcher;
+import java.util.HashSet;
+import java.util.Set;
 import org.lattice.document.Attachment;
-import org.lattice.document.Attributes;
 import org.lattice.document.Document;
 
 /** One line of a message, for a list. */
@@ -18,7 +19,7 @@ final class Snippets {
     return read(document, message, from, most, false);
   }
 
-  /** The same, with each file's name in its place. */
+  /** The same, with each file's name in the first place that has it. */
   static String withFilesNames(Document document, long message, int from, int most) {
     return read(document, message, from, most, true);
   }
@@ -31,16 +32,15 @@ final class Snippets {
     }
     StringBuilder read = new StringBuilder(text.length());
     int position = from;
-    Attributes named = Attributes.NONE;
+    Set<String> named = new HashSet<>();
     for (int i = 0; i < text.length(); position++) {
       int item = text.codePointAt(i);
       i += Character.charCount(item);
       if (namesFiles && item == Attachment.ITEM.charAt(0)) {
-        Attributes attributes = document.attributesAt(message, position);
         // One short delta can repeat a file thousands of times.
-        Attachment file = attributes.equals(named) ? null : Attachment.of(attributes);
-        named = attributes;
-        read.append(file == null ? Attachment.ITEM : " " + file.name() + " ");
+        Attachment file = Attachment.of(document.attributesAt(message, position));
+        read.append(
+            file != null && named.add(file.name()) ? " " + file.name() + " " : Attachment.ITEM);
       } else if (item != '\n'
           || !"1".equals(document.attributesAt(message, position).get("first"))) {
         read.appendCodePoint(item);

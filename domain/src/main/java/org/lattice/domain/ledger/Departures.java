@@ -44,7 +44,17 @@ public final class Departures {
             Comparator.comparing((String other) -> requireNonNull(document.role(other)))
                 .thenComparing(creator::equals)
                 .reversed())
-        .filter(other -> copy.outbox().removersOf(other).isEmpty());
+        .filter(
+            other ->
+                copy.outbox().removersOf(other).stream()
+                    .noneMatch(author -> mayRemove(document, author, other)));
+  }
+
+  private static boolean mayRemove(Conversation document, String author, String other) {
+    Role role = document.role(author);
+    return author.equals(other)
+        || role == Role.OWNER
+        || (role == Role.EDITOR && document.role(other) != Role.OWNER);
   }
 
   public static Delta deltaAt(Ledger ledger, ConversationCopy copy, long version) {

@@ -8,6 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.document.Attachment;
+import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
@@ -46,6 +48,19 @@ class SearchTest {
     edit(VisibleEdit.insert(0, filler + "Straddling" + filler + filler + "last"));
 
     assertThat(Joiner.on('|').join(Search.texts(document))).contains(ANN, "straddling", "last");
+  }
+
+  @Test
+  void filesThatAlternateAreEachNamedOnce() throws Refusal {
+    save(new Op.SetParticipant(ANN, Role.OWNER), new Op.AddMessage(LOG, 0));
+    for (int i = 0; i < 100; i++) {
+      var file = new Attachment("a".repeat(64), "plan" + i % 2, i, "text/plain");
+      edit(new VisibleEdit.Splice(i, 0, Attachment.ITEM, Attributes.of(file.attributes())));
+    }
+
+    assertThat(Joiner.on('|').join(Search.texts(document)))
+        .containsOnlyOnce("plan0")
+        .containsOnlyOnce("plan1");
   }
 
   private void edit(VisibleEdit edit) throws Refusal {
