@@ -488,6 +488,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 97.5 | [During the upgrade, one keys folder was said to differ from itself](97.5-same-keys-differ-between-releases.md) |
 | 97.6 | [An address was called undelivered before the directory had been read](97.6-undelivered-before-the-directory.md) |
 | 98.1 to 98.4 | [What the fix of 66.5 left or caused](98-after-the-fix-of-66.5.md) |
+| 99.1 to 99.6 | [What the fixes of the API left or caused](99-after-the-fixes-of-the-api.md) |
 | 100.1 and 100.2 | [What the fixes of memory caused](100-after-the-fixes-of-memory.md) |
 | R7 | [A crowd's searches starved](R7-a-crowds-searches-starved.md) |
 | U1 | [Added nodes went on as a second domain after a restore](U1-added-nodes-outlive-a-restore.md) |
