@@ -37,6 +37,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- A JVM for every eight cores, since one test may start a dozen more. -->
+    <test.forks>0.125C</test.forks>
+    <test.heap>10g</test.heap>
   </properties>
 
   <dependencyManagement>
@@ -238,9 +241,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx10g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path="${project.basedir}/../platform/target/native"</argLine>
-          <!-- A JVM for every eight cores, since one test may start a dozen more. -->
-          <forkCount>0.125C</forkCount>
+          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djava.library.path="${project.basedir}/../platform/target/native"</argLine>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -9,6 +9,12 @@
   <artifactId>lattice-simulation</artifactId>
   <description>A whole federation on one thread, from a seed.</description>
 
+  <properties>
+    <!-- A simulation takes one thread, and starts no process. -->
+    <test.forks>0.25C</test.forks>
+    <test.heap>5g</test.heap>
+  </properties>
+
   <dependencies>
     <!-- Through lattice-client, these two would come without the libraries that it excludes. -->
     <dependency>
