@@ -11,4 +11,8 @@
 
 **Tests.** `IdentityTest` for the first two, which failed before, and the tester's four scripts in `tests/system`.
 
-**What remains.** 98.2's mark is in memory. A node that restarts in the moment between taking the map and setting its root aside, or cannot open that root, still erases it. That has no test.
+**98.2 took two tries.** Its first mark was in memory, so a node that restarted between taking the map and setting its root aside still erased it. So did one whose move failed.
+Each start now reads the store of a root without a seat before anything may erase it. One that cannot be read, or names no setup, is kept if it has a log.
+`IdentityTest.soIsOneWhoseNodeRestartsAsItHearsOfTheRestore` failed before.
+
+That shifted `MovingTest.whatTheRootCommitsBesideItsSeatingSurvivesItsLeadersDisk`, which aimed its cut 1 ms after a commit, and now missed the vacancy. It cuts at the commit itself.

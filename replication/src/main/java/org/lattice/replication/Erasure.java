@@ -13,6 +13,11 @@ public final class Erasure {
     Voucher.erase(storage.memory());
   }
 
+  /** Blocks. A guest has none until its store is whole. */
+  public static boolean hasLog(Storage storage) {
+    return !LogFiles.segmentNames(storage.disk()).isEmpty();
+  }
+
   /** Blocks. For a closed copy that may be the only one with some edits. */
   public static void setAside(Storage storage) {
     forgetVoucher(storage);

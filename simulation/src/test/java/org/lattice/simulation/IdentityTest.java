@@ -198,6 +198,21 @@ class IdentityTest extends ShardStory {
     assertThat(node.storage().leftBehind()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneWhoseNodeRestartsAsItHearsOfTheRestore(boolean unreadable) {
+    SimulatedNode node = returnWithARootFromBeforeARestore(SEATS);
+    long origin = founders.getFirst().shards().map().stamp().getOrigin();
+    federation.await("it has the map", () -> node.shards().map().stamp().getOrigin() == origin);
+    node.kill();
+    node.storage().store().setReadsFail(unreadable);
+    node.restart();
+
+    assertItSaves();
+    federation.runFor(ofSeconds(20));
+    assertThat(node.storage().leftBehind()).hasSize(1);
+  }
+
   private SimulatedNode returnWithARootFromBeforeARestore(int number) {
     ByteString backup = backUp();
     founders.forEach(node -> node.setZone(node.number() < 2 ? "first" : "second"));

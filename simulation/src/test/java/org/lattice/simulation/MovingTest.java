@@ -5,12 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -219,7 +219,9 @@ class MovingTest extends ShardStory {
     List<Runnable> plugs = new ArrayList<>();
     drain(followers.getFirst());
     federation.await("it is vacant", () -> map().holding(0).isIn(Move.Stage.VACANT));
-    afterBothSeatsHaveCommitted(root, () -> plugs.add(unplug(followers.getLast(), ShardMap.ROOT)));
+    Services other = services(sharded.nodes().get(followers.getLast()), ShardMap.ROOT);
+    afterBothSeatsHaveCommitted(
+        List.of(root, other), () -> plugs.add(unplug(followers.getLast(), ShardMap.ROOT)));
 
     List<byte[]> confirmed = new ArrayList<>();
     for (long n = 0; leader.shards().map().holding(0).isIn(Move.Stage.VACANT); n++) {
@@ -237,20 +239,21 @@ class MovingTest extends ShardStory {
     assertThat(confirmed).isNotEmpty().allMatch(key -> store.get(key) != null);
   }
 
-  private static void afterBothSeatsHaveCommitted(Services shard, Runnable task) {
-    shard
-        .ledger()
-        .listen(
-            new Ledger.Listener() {
-              private int empty;
-
-              @Override
-              public void applied(Command command) {
-                if (command.hasRows() && command.getRows().getRowsCount() == 0 && ++empty == 2) {
-                  shard.loop().schedule(MILLI, task);
-                }
-              }
-            });
+  /** Each commits an empty entry, and answers once it has applied that. */
+  private static void afterBothSeatsHaveCommitted(List<Services> seats, Runnable task) {
+    AtomicInteger unapplied = new AtomicInteger(seats.size() * seats.size());
+    Ledger.Listener counter =
+        new Ledger.Listener() {
+          @Override
+          public void applied(Command command) {
+            if (command.hasRows()
+                && command.getRows().getRowsCount() == 0
+                && unapplied.decrementAndGet() == 0) {
+              task.run();
+            }
+          }
+        };
+    seats.forEach(seat -> seat.ledger().listen(counter));
   }
 
   @Test

@@ -160,7 +160,7 @@ public final class Post implements ReplicatedLog {
   }
 
   /**
-   * Stops whatever runs here, and runs a blocking job with the store open. One at a time.
+   * Stops whatever runs here, and runs a blocking job that may open the store. One at a time.
    *
    * @param done gets null if the storage failed
    */
@@ -170,7 +170,6 @@ public final class Post implements ReplicatedLog {
     Runnable opened =
         () -> {
           try {
-            storage.store().open();
             result.set(job.apply(storage));
           } finally {
             storage.store().close();

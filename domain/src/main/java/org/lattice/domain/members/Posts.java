@@ -26,6 +26,8 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
+import org.lattice.platform.Store;
 import org.lattice.replication.Erasure;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.replication.log.SettledMark;
@@ -65,7 +67,7 @@ public final class Posts {
   /** Those whose data has been set aside, or is about to be. */
   private final Set<Integer> aside = ConcurrentHashMap.newKeySet();
 
-  /** That of the map under which the root's data was written. With a seat, its log judges that. */
+  /** That of the map which the root's data is known to fit. With a seat, its log judges that. */
   private long rootsOrigin;
 
   private boolean rootIsRead;
@@ -147,7 +149,7 @@ public final class Posts {
   public void follow() {
     ShardMap now = map.get();
     held.keySet().removeIf(shard -> !hasSeat(now.seating(shard)));
-    if (rootsOrigin == 0 || rootsOrigin == OwnMap.UNNAMED || hasSeat(now.shard(ShardMap.ROOT))) {
+    if (hasSeat(now.shard(ShardMap.ROOT))) {
       rootsOrigin = now.stamp().getOrigin();
     }
     stored.stream().filter(shard -> now.seating(shard) != null).forEach(this::open);
@@ -163,7 +165,7 @@ public final class Posts {
             rootIsRead = true;
             watch.readRoot();
           }
-          if (isSetAside(shard) || isForeignRoot(shard)) {
+          if (isSetAside(shard) || mayBeForeignRoot(shard)) {
             watch.follow(new ShardMap.Shard(shard, KeyRange.NONE, List.of(), null));
           } else if (placed != null) {
             watch.follow(placed);
@@ -210,12 +212,16 @@ public final class Posts {
     ShardMap.Shard placed = map.get().shard(shard);
     return placed != null
         && !hasSeat(placed)
-        && !isForeignRoot(shard)
+        && !mayBeForeignRoot(shard)
         && roll.canSpare(placed, node);
   }
 
-  private boolean isForeignRoot(int shard) {
-    return shard == ShardMap.ROOT && isForeign(rootsOrigin, map.get().stamp().getOrigin());
+  private boolean mayBeForeignRoot(int shard) {
+    long origin = map.get().stamp().getOrigin();
+    return shard == ShardMap.ROOT
+        && origin != 0
+        && origin != OwnMap.UNNAMED
+        && origin != rootsOrigin;
   }
 
   private static boolean isForeign(long setup, long origin) {
@@ -247,7 +253,7 @@ public final class Posts {
 
     void read() {
       whileStopped(
-          storage -> Contents.claim(storage.store(), shard),
+          storage -> Contents.claim(opened(storage), shard),
           claim -> contents.compute(shard, (_, _) -> claim));
     }
 
@@ -256,7 +262,7 @@ public final class Posts {
       ShardMap known = map.get();
       whileStopped(
           storage ->
-              Contents.map(storage.store(), SettledMark.recover(storage.store()).index(), known),
+              Contents.map(opened(storage), SettledMark.recover(storage.store()).index(), known),
           found -> Optional.ofNullable(found).ifPresent(owner::foundIdleRoot));
     }
 
@@ -284,19 +290,40 @@ public final class Posts {
     /** Before it is erased as spare, or written over by a guest. */
     private void setAsideIfForeignRoot() {
       ShardMap now = map.get();
-      if (!stopped && isForeignRoot(shard) && roll.hasServingRoot(now)) {
+      long origin = now.stamp().getOrigin();
+      if (!stopped && mayBeForeignRoot(shard) && roll.hasServingRoot(now)) {
         whileStopped(
-            storage -> !storage.disk().list().isEmpty() && move(storage),
-            _ -> {
-              rootsOrigin = now.stamp().getOrigin();
-              Posts.this.follow();
+            storage -> mayHoldAnotherHistory(storage, origin) && move(storage),
+            moved -> {
+              if (moved != null) {
+                rootsOrigin = origin;
+                Posts.this.follow();
+              }
             });
       }
     }
 
+    /** A store lags its log, so one that names no setup says nothing of what the log holds. */
+    private static boolean mayHoldAnotherHistory(Storage storage, long origin) {
+      if (storage.disk().list().isEmpty()) {
+        return false;
+      }
+      try {
+        long setup = Epochs.setup(opened(storage));
+        return setup == 0 ? Erasure.hasLog(storage) : setup != origin;
+      } catch (StorageException _) {
+        return Erasure.hasLog(storage);
+      }
+    }
+
+    private static Store opened(Storage storage) {
+      storage.store().open();
+      return storage.store();
+    }
+
     /** It may have been rebuilt since it was read. */
     private boolean moveIfForeign(Storage storage, long origin) {
-      return isForeign(Epochs.setup(storage.store()), origin) && move(storage);
+      return isForeign(Epochs.setup(opened(storage)), origin) && move(storage);
     }
 
     private static boolean move(Storage storage) {

@@ -108,7 +108,7 @@ public final class LogFiles implements AutoCloseable {
     }
   }
 
-  static List<String> segmentNames(Disk disk) {
+  public static List<String> segmentNames(Disk disk) {
     return disk.list().stream()
         .filter(name -> name.matches(SegmentFile.PREFIX + "[0-9]{1,9}"))
         .toList();
