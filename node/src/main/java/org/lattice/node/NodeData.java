@@ -178,8 +178,8 @@ public final class NodeData {
 
   /** Where data that lay within a node's folder is, once that has been set aside. */
   static Path whereNow(Path data, Path folder, Optional<Path> aside) {
-    Path within = folder.relativize(data);
-    return within.toString().startsWith(ASIDE) ? data : aside.orElse(folder).resolve(within);
+    boolean moved = data.equals(folder) || data.startsWith(folder.resolve(ShardFolders.NAME));
+    return moved ? aside.orElse(folder).resolve(folder.relativize(data)) : data;
   }
 
   private static void move(List<String> parts, Path from, Path to) throws IOException {

@@ -4,23 +4,21 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.FindingsList;
 import org.lattice.domain.restore.OldDataSearch;
-import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.platform.local.Folders;
 import org.lattice.platform.local.ShardFolders;
+import org.lattice.platform.local.ShardFolders.Copy;
 import org.lattice.trust.Keyring;
 import org.lattice.trust.folder.FileKeyring;
 import org.slf4j.Logger;
@@ -43,19 +41,13 @@ final class WithdrawalsFile {
     Path folder = config.paths().data();
 
     List<Path> unreadable = new ArrayList<>();
-    List<Path> olds = new ArrayList<>(NodeData.setAsideFolders(folder));
-    if (NodeData.holdsData(folder)) {
-      olds.add(folder);
-    }
-    for (Path old : olds) {
+    for (List<Copy> together : oldData(folder)) {
       Keyring keyring = FileKeyring.open(config.paths().keys());
-      ShardFolders shards = new ShardFolders(old);
       OldDataSearch.Folder reader = search.nextFolder();
-      for (int shard :
-          new TreeSet<>(Sets.union(shards.stored(), Set.of(ShardMap.ROOT))).reversed()) {
-        Path part = shards.of(shard);
+      for (Copy copy : together.stream().sorted(comparingInt(Copy::shard).reversed()).toList()) {
+        Path part = copy.folder();
         try (DataFolder aside = part.equals(folder) ? null : DataFolder.openOffline(part)) {
-          if (!reader.read(shard, requireNonNullElse(aside, own).storage(), keyring)) {
+          if (!reader.read(copy.shard(), requireNonNullElse(aside, own).storage(), keyring)) {
             unreadable.add(part);
           }
         } catch (IOException | RuntimeException e) {
@@ -72,6 +64,20 @@ final class WithdrawalsFile {
     Files.deleteIfExists(folder.resolve(EARLIER_NAME));
     Folders.sync(folder);
     return unreadable;
+  }
+
+  private static List<List<Copy>> oldData(Path folder) throws IOException {
+    List<List<Copy>> all = new ArrayList<>();
+    for (Path aside : NodeData.setAsideFolders(folder)) {
+      all.add(new ShardFolders(aside).copies());
+    }
+    ShardFolders own = new ShardFolders(folder);
+    if (NodeData.holdsData(folder)) {
+      all.add(own.copies());
+    }
+    all.add(own.leftBehind());
+    all.removeIf(List::isEmpty);
+    return all;
   }
 
   static List<Findings> read(Path folder) throws IOException {

@@ -1,12 +1,13 @@
 package org.lattice.domain.restore;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Table;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
@@ -41,10 +42,13 @@ public final class OldDataSearch {
     return new Folder();
   }
 
-  /** The shards that a node had at one time. */
+  /** The shards that a node had at one time, or all that it has left behind. */
   public final class Folder {
-    /** By epoch. A parent's store may still claim keys of which its child has the later history. */
-    private final Map<Long, RangeSet<Long>> read = new HashMap<>();
+    /**
+     * By epoch and shard. A parent's store may still claim keys of which its child has the later
+     * history.
+     */
+    private final Table<Long, Integer, RangeSet<Long>> read = HashBasedTable.create();
 
     private Folder() {}
 
@@ -53,14 +57,15 @@ public final class OldDataSearch {
       try (Leftovers leftovers = new Leftovers(storage)) {
         leftovers.open();
         OldShard old = OldShard.read(domain, shard, leftovers, keyring);
-        RangeSet<Long> taken = read.computeIfAbsent(old.epoch(), _ -> TreeRangeSet.create());
         KeyRange claimed = Ledger.keysOf(old.store(), shard);
         RangeSet<Long> keys =
             TreeRangeSet.create(List.of(Range.closedOpen(claimed.from(), claimed.to())));
-        keys.removeAll(taken);
+        Maps.filterKeys(read.row(old.epoch()), other -> other > shard)
+            .values()
+            .forEach(keys::removeAll);
         searches.forEach(search -> findings.addAll(search.in(old, keys)));
         if (old.whole()) {
-          taken.addAll(keys);
+          read.put(old.epoch(), shard, keys);
         }
         return old.whole();
       }

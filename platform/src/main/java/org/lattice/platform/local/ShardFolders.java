@@ -9,11 +9,15 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.slf4j.Logger;
@@ -28,6 +32,7 @@ public final class ShardFolders {
 
   private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
   private static final String LEFT_BEHIND = "left-behind";
+  private static final Pattern ASIDE = Pattern.compile("shard-([0-9]{1,5})-.*");
 
   /** In this order, since a store without its log is only an old disk. */
   private static final List<String> PARTS = List.of("log", "store");
@@ -56,6 +61,29 @@ public final class ShardFolders {
           .map(Integer::valueOf)
           .collect(toSet());
     }
+  }
+
+  /** A folder with one shard's log and store. */
+  public record Copy(int shard, Path folder) {}
+
+  /** The root's and those that are {@link #stored}. */
+  public List<Copy> copies() throws IOException {
+    return Stream.concat(Stream.of(0), stored().stream())
+        .map(shard -> new Copy(shard, of(shard)))
+        .toList();
+  }
+
+  /** Those that were {@linkplain #setAside set aside}. */
+  public List<Copy> leftBehind() throws IOException {
+    Path all = root.resolve(LEFT_BEHIND);
+    List<Copy> copies = new ArrayList<>();
+    for (Path aside : Files.isDirectory(all) ? MoreFiles.listFiles(all) : List.<Path>of()) {
+      Matcher name = ASIDE.matcher(aside.getFileName().toString());
+      if (name.matches()) {
+        copies.add(new Copy(Integer.parseInt(name.group(1)), aside));
+      }
+    }
+    return copies;
   }
 
   /** Empties a closed shard's folder without deleting anything. */
