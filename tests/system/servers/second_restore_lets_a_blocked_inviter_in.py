@@ -6,8 +6,6 @@ restored from that backup again. While it is down for that, Ann invites Bob.
 Right: he is shown nothing. Wrong: he reads her conversations, though he still lists the block.
 
 --control: it is restored only once. --split: beta has several shards.
-
-Tags: known issue
 """
 
 import sys

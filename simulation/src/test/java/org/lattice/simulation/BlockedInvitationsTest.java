@@ -11,17 +11,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.BlockList;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.program.Change;
+import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 
 /** Bob blocks Ann, who starts a conversation with him and Alice. */
 class BlockedInvitationsTest extends CallStory {
   private static final String SPAM = "a.test/spam";
+  private static final String WANTED = "a.test/wanted";
   private static final Op INVITATION = new Op.SetParticipant(BOB, Role.READER);
   private static final List<Op> FOISTING =
       List.of(new Op.SetParticipant(BOB, Role.OWNER), new Op.SetParticipant(ANN, Role.EDITOR));
@@ -148,6 +151,79 @@ class BlockedInvitationsTest extends CallStory {
 
     assertThat(bobReads()).isEqualTo("not_found");
     assertThat(copy().version()).as("he has left").isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stood", "lifted", "lost"})
+  void soDoesOneThatAnEarlierRestoreBroughtBack(String before) {
+    block(0);
+    ByteString backup = backUp(B);
+    if (before.equals("lifted")) {
+      unblock();
+      assertThat(answer(write(ANN, "wanted").create(WANTED, List.of(INVITATION)))).isEqualTo("ok");
+    }
+    federation.runFor(ofSeconds(5));
+    if (before.equals("lost")) {
+      for (SimulatedNode node : federation.domain(B).nodes()) {
+        node.kill();
+        node.restart(new SimulatedStorage(federation.scheduler()));
+      }
+    }
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(20));
+
+    inviteWhileDown();
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(copy().version()).as("he has left").isEqualTo(2);
+    if (before.equals("lifted")) {
+      assertThat(answer(reads(BOB).document(WANTED, _ -> true))).isEqualTo("ok");
+    }
+  }
+
+  @Test
+  void aBlockThatWasMadeAnewStopsWhatCameSince() {
+    block(0);
+    ByteString backup = backUp(B);
+    unblock();
+    assertThat(answer(write(ANN, "wanted").create(WANTED, List.of(INVITATION)))).isEqualTo("ok");
+    federation.runFor(ofSeconds(5));
+    block(nodeOf(BOB).process().wallMillis());
+    federation.runFor(ofSeconds(5));
+
+    inviteWhileDown();
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(answer(reads(BOB).document(WANTED, _ -> true))).isEqualTo("ok");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "106.2: nothing shows that the block stood",
+      withExceptions = AssertionError.class)
+  void aBlockStopsAnInvitationFromTheOutageThoughAllOldDataIsLost() {
+    block(0);
+    ByteString backup = backUp(B);
+    inviteWhileDown();
+
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+  }
+
+  private void inviteWhileDown() {
+    federation.domain(B).nodes().forEach(SimulatedNode::kill);
+    invite();
+    federation.runFor(ofSeconds(5));
+  }
+
+  private void unblock() {
+    var _ = federation.domain(B).call(domain -> new BlockList(domain, BOB).remove(ANN));
   }
 
   private void block(long nowMillis) {

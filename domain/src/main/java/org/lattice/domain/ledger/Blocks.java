@@ -3,10 +3,10 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.lattice.document.Names;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.proto.WithdrawalsProto.Withdrawal.Block.Fate;
 import org.lattice.platform.Store;
 
 /**
@@ -14,7 +14,7 @@ import org.lattice.platform.Store;
  * journal/blocking-invitations.md.
  */
 public final class Blocks {
-  private static final int FATE_OFFSET = 2 * Long.BYTES;
+  private static final int NOTED_BYTES = 3 * Long.BYTES;
 
   private Blocks() {}
 
@@ -40,20 +40,24 @@ public final class Blocks {
     return Arrays.copyOf(Longs.toByteArray(version), Long.BYTES + (inHindsight ? 1 : 0));
   }
 
-  /** A block's row with its fate, which counts until the next restore after that log index. */
-  public static byte[] withFate(byte[] row, Fate fate, long index) {
-    return ByteBuffer.allocate(FATE_OFFSET + 1)
-        .put(row, 0, Long.BYTES)
+  public static long madeMillis(byte[] row) {
+    return Longs.fromByteArray(row);
+  }
+
+  /** A block's row with a note, which counts until the next restore after that log index. */
+  public static byte[] withStoodSince(byte[] row, long millis, long index) {
+    return ByteBuffer.allocate(NOTED_BYTES)
+        .putLong(madeMillis(row))
         .putLong(Restores.before(index))
-        .put((byte) fate.getNumber())
+        .putLong(millis)
         .array();
   }
 
-  /** What became of a block between the backup and the last restore before that log index. */
-  public static Fate fate(byte[] row, long index) {
-    return row.length > FATE_OFFSET && Keys.number(row, Long.BYTES) == Restores.before(index)
-        ? Fate.forNumber(row[FATE_OFFSET])
-        : Fate.UNKNOWN;
+  /** Since when a block had stood at the last restore before that log index, if old data said. */
+  public static OptionalLong stoodSince(byte[] row, long index) {
+    return row.length == NOTED_BYTES && Keys.number(row, Long.BYTES) == Restores.before(index)
+        ? OptionalLong.of(Keys.number(row, 2 * Long.BYTES))
+        : OptionalLong.empty();
   }
 
   /** The rows of the account's blocks that apply to an inviter. */
@@ -65,7 +69,6 @@ public final class Blocks {
 
   /** By the blocks that were made up to that time, which only entries of format 4 go by. */
   static boolean bars(Store store, String address, String inviter, long entryMillis) {
-    return against(store, address, inviter)
-        .anyMatch(row -> Longs.fromByteArray(row) <= entryMillis);
+    return against(store, address, inviter).anyMatch(row -> madeMillis(row) <= entryMillis);
   }
 }

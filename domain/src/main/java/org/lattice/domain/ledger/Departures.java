@@ -11,6 +11,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
+import org.lattice.protocol.Version;
 
 /**
  * Deltas by which a new writer only leaves. The last owner cannot go, so theirs first makes an
@@ -58,8 +59,11 @@ public final class Departures {
   }
 
   public static Delta deltaAt(Ledger ledger, ConversationCopy copy, long version) {
-    var segment = ledger.histories().after(copy, version - 1);
-    return segment.versionsAfter(version - 1).getFirst().entry().delta();
+    return versionAt(ledger, copy, version).entry().delta();
+  }
+
+  public static Version versionAt(Ledger ledger, ConversationCopy copy, long version) {
+    return ledger.histories().after(copy, version - 1).versionsAfter(version - 1).getFirst();
   }
 
   private static boolean endsByLeaving(Delta delta) {

@@ -48,6 +48,10 @@ public final class Invitations {
 
   /** Accounts from before this time may have been lost. 0 for a store of an earlier release. */
   public long beganMillis() {
+    return beganMillis(store);
+  }
+
+  public static long beganMillis(Store store) {
     byte[] row = store.get(Keys.BEGAN.of());
     return row == null ? 0 : Longs.fromByteArray(row);
   }

@@ -40,17 +40,20 @@ final class Verdicts {
         var last = one.getLast().toBuilder().setInDoubt(!proven).build();
         change.write(EndedRoles.row(one.getConversation(), last, place));
       }
-      case BLOCK -> block(found.getBlock(), place, change);
+      case BLOCK -> block(found.getBlock(), proven, place, change);
       case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
     }
   }
 
   /** The list stays as in the backup. This decides only the invitations that come back. */
-  private static void block(Withdrawal.Block found, long place, AccountChange change) {
+  private static void block(
+      Withdrawal.Block found, boolean proven, long place, AccountChange change) {
     byte[] key = found.getKey().toByteArray();
     byte[] row = change.read(key);
-    if (row != null && Blocks.fate(row, place) != Withdrawal.Block.Fate.LIFTED) {
-      change.write(Stored.put(key, Stored.wrap(Blocks.withFate(row, found.getFate(), place))));
+    if (row != null) {
+      long known = proven ? 0 : Blocks.stoodSince(row, place).orElse(0);
+      long since = Math.max(known, found.getStoodSinceMs());
+      change.write(Stored.put(key, Stored.wrap(Blocks.withStoodSince(row, since, place))));
     }
   }
 

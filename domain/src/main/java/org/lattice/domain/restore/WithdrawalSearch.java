@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -12,6 +11,8 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.AccountFeed;
+import org.lattice.domain.ledger.Blocks;
+import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Restores;
@@ -108,15 +109,27 @@ final class WithdrawalSearch {
         Keys.BLOCKED.of(),
         Keys.end(Keys.BLOCKED.of()),
         (key, row) -> {
-          byte[] later = old.store().get(key);
-          var block = Withdrawal.Block.newBuilder().setKey(Stored.wrap(key));
-          if (later == null) {
-            found.addWithdrawalsBuilder().setBlock(block.setFate(Withdrawal.Block.Fate.LIFTED));
-          } else if (continues && Arrays.equals(row, later)) {
-            found.addWithdrawalsBuilder().setBlock(block.setFate(Withdrawal.Block.Fate.STOOD));
-          }
+          long since = stoodSince(key, row, old.store(), found.getEnd().getIndex());
+          found
+              .addWithdrawalsBuilder()
+              .setBlock(
+                  Withdrawal.Block.newBuilder().setKey(Stored.wrap(key)).setStoodSinceMs(since));
           return true;
         });
+  }
+
+  /** Data that was itself restored may have a block only because its backup had. */
+  private static long stoodSince(byte[] key, byte[] backedUp, Store old, long oldIndex) {
+    byte[] row = old.get(key);
+    if (row == null) {
+      return Long.MAX_VALUE;
+    }
+    long made = Blocks.madeMillis(row);
+    long renewed = made == Blocks.madeMillis(backedUp) ? 0 : made;
+    long began = Invitations.beganMillis(old);
+    return Restores.lieBetween(0, oldIndex) && made < began
+        ? Math.max(renewed, Math.min(began, Blocks.stoodSince(row, oldIndex).orElse(began)))
+        : renewed;
   }
 
   /**

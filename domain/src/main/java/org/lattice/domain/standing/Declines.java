@@ -17,7 +17,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.WithdrawalsProto.Withdrawal.Block.Fate;
+import org.lattice.protocol.Version;
 
 /**
  * Leaves, for one of this domain's accounts, a conversation to which someone blocked has added it.
@@ -78,9 +78,10 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
 
   /** Where no old data says, the history does: a block would have taken the account out. */
   private boolean wasBlocked(ConversationCopy copy, String address, long version) {
-    String inviter = Departures.deltaAt(ledger, copy, version).writer().author();
-    return Blocks.against(ledger.store(), address, inviter)
-        .anyMatch(row -> Blocks.fate(row, ledger.appliedIndex()) == Fate.STOOD);
+    Version invitation = Departures.versionAt(ledger, copy, version);
+    return Blocks.against(ledger.store(), address, invitation.writer().author())
+        .flatMapToLong(row -> Blocks.stoodSince(row, ledger.appliedIndex()).stream())
+        .anyMatch(since -> since <= invitation.entry().timeMillis());
   }
 
   private void admit(ConversationCopy copy, String address) {
