@@ -56,10 +56,13 @@ final class Running implements Member.Owner, Donor.Owner {
   private boolean sliceScheduled;
   private @Nullable Runnable afterApplying;
 
-  /** Entries wait while the store's disk is behind, so that the loop never does. */
-  private boolean paused;
+  /**
+   * Entries wait while the store's disk is behind or a fork is being made, so that the loop never
+   * does.
+   */
+  private boolean stalled;
 
-  private long pausedNanos;
+  private long stalledNanos;
   private final Alarm resume;
 
   /** How often the state machine has been closed for a fork. */
@@ -317,13 +320,17 @@ final class Running implements Member.Owner, Donor.Owner {
     // First, so that a deposed leader hears of it before it sees another's entries.
     publish();
 
-    boolean wasPaused = paused;
-    paused = applier.applied() < member.commitIndex() && scope.storage().store().isBackedUp();
-    if (!wasPaused && paused) {
-      pausedNanos = scope.nanos();
+    boolean wasStalled = stalled;
+    boolean paused =
+        applier.applied() < member.commitIndex() && scope.storage().store().isBackedUp();
+    stalled = paused || applier.isHeld();
+    if (!wasStalled && stalled) {
+      stalledNanos = scope.nanos();
+    }
+    if (stalled) {
+      member.cannotApply(scope.nanos() - stalledNanos);
     }
     if (paused) {
-      member.cannotApply(scope.nanos() - pausedNanos);
       resume.within(PAUSE_NANOS);
     } else {
       applier.applySlice(machine, this::advance);

@@ -76,6 +76,25 @@ class SlowNodeTest {
     assertThat(domain.node(follower).machine().applied()).isEqualTo(domain.history.lastIndex());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesAnyNodeWhoseDiskHangsOnOneSmallEntry(boolean leads) {
+    int stuck = leads ? leader : follower;
+    domain.disks.get(stuck).setSyncTime(Duration.ofSeconds(40));
+    domain.node(leader).machine().propose(100);
+    domain.runFor(3000);
+    assertThat(isServing(stuck)).isTrue();
+
+    domain.runFor(5000);
+    assertThat(isServing(stuck)).isFalse();
+    assertThat(domain.state(stuck)).startsWith("behind");
+    assertThat(domain.awaitLeader()).isNotEqualTo(stuck);
+
+    domain.disks.get(stuck).setSyncTime(Duration.ZERO);
+    domain.runFor(40_000);
+    assertThat(isServing(stuck)).isTrue();
+  }
+
   @Test
   void storesThatAreBrieflyBackedUpDelayEntriesAndDeposeNobody() {
     long term = domain.node(leader).log().status().term();

@@ -90,6 +90,8 @@ public final class Fence {
   public @Nullable String describe() {
     if (outvoted) {
       return describeDispute();
+    } else if (own.isUnsaved()) {
+      return "it cannot write the domain's map to its data folder; check its disk";
     } else if (!lacksLease()) {
       return null;
     }
@@ -211,7 +213,7 @@ public final class Fence {
   }
 
   private boolean admits(int shard, Loop itsLoop) {
-    if (outvoted) {
+    if (outvoted || own.isUnsaved()) {
       return false;
     } else if (!hasGrown()) {
       return shard == ShardMap.ROOT || !own.isInDoubt();

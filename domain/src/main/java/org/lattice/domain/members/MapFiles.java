@@ -24,6 +24,7 @@ public final class MapFiles {
 
   private final Disk disk;
   private long writes;
+  private boolean failed;
 
   public MapFiles(Disk disk) {
     this.disk = disk;
@@ -47,7 +48,12 @@ public final class MapFiles {
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + map.bytes().size());
     bytes.putInt(0).putLong(writes + 1).put(map.bytes().asReadOnlyByteBuffer());
     bytes.putInt(0, checksum(bytes)).flip();
-    Disk.File file = disk.open(NAMES.get((int) (writes % NAMES.size())));
+    String name = NAMES.get((int) (writes % NAMES.size()));
+    if (failed && disk.list().contains(name)) {
+      disk.delete(name); // It may lie on a bad sector.
+    }
+    failed = true;
+    Disk.File file = disk.open(name);
     try {
       file.write(0, bytes);
       file.truncate(bytes.capacity());
@@ -56,6 +62,7 @@ public final class MapFiles {
       file.close();
     }
     writes++;
+    failed = false;
   }
 
   /** A node that lacks its latest map is only an old disk, and is told it again. */

@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.Stamp;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The map that one node goes by. It is on the disk first, so a restart never makes the node hear a
@@ -20,12 +23,17 @@ public final class OwnMap {
   /** The origin at a root that has data, and no epoch since it was restored. */
   public static final long UNNAMED = -1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(OwnMap.class);
+  private static final long SAVING_NANOS = 5 * SECOND;
+
   private final Loop loop;
   private final Worker worker;
   private final MapFiles files;
   private final List<Member> configured;
   private final Runnable changed;
+  private final Alarm overdue;
   private volatile ShardMap map;
+  private volatile boolean unsaved;
 
   /** The same, or one that is on its way to the disk. */
   private ShardMap latest;
@@ -60,6 +68,7 @@ public final class OwnMap {
     this.files = new MapFiles(storage.beside());
     this.configured = first.members();
     this.changed = changed;
+    this.overdue = new Alarm(loop, this::giveUpWaiting);
     this.latest = complete(requireNonNullElse(files.read(), first));
     this.map = latest;
     this.awaitsRoot = !map.hasChanged() && founder;
@@ -167,6 +176,11 @@ public final class OwnMap {
     return inDoubt;
   }
 
+  /** Whether a newer map has long been on its way to the disk. */
+  boolean isUnsaved() {
+    return unsaved;
+  }
+
   void vouchedFor(long origin) {
     vouchedOrigin = origin;
     weighDoubt();
@@ -212,6 +226,9 @@ public final class OwnMap {
     ShardMap next = latest;
     saving = true;
     if ((needsFile(next) || needsFile(map)) && !next.row().equals(map.row())) {
+      if (!unsaved) {
+        overdue.within(SAVING_NANOS);
+      }
       worker.submit(
           () -> files.write(next), () -> saved(next), _ -> loop.schedule(SECOND, this::save));
     } else {
@@ -219,7 +236,14 @@ public final class OwnMap {
     }
   }
 
+  private void giveUpWaiting() {
+    unsaved = true;
+    LOG.error("This node cannot write the domain's map, and takes no part until it can");
+  }
+
   private void saved(ShardMap next) {
+    overdue.clear();
+    unsaved = false;
     saving = false;
     map = next;
     weighDoubt();

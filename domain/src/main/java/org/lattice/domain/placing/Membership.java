@@ -77,13 +77,19 @@ public final class Membership {
     }
   }
 
-  /** Takes each node's word on itself, and removes those that have been drained. */
-  static ShardMap refresh(Nodes nodes) {
+  /**
+   * Takes each node's word on itself, and removes those that have been drained.
+   *
+   * @param unchangedNanos for how long the map has been as it is
+   */
+  static ShardMap refresh(Nodes nodes, long unchangedNanos) {
     return nodes
         .map()
         .withMembers(
             nodes.map().members().stream()
-                .filter(member -> !member.getDraining() || !isEmpty(nodes, member.getNode()))
+                .filter(
+                    member ->
+                        !member.getDraining() || !isEmpty(nodes, member.getNode(), unchangedNanos))
                 .map(member -> asReported(nodes.roll(), member))
                 .toList());
   }
@@ -95,7 +101,7 @@ public final class Membership {
         : report.getSelf().toBuilder().setDraining(member.getDraining()).build();
   }
 
-  private static boolean isEmpty(Nodes nodes, int node) {
+  private static boolean isEmpty(Nodes nodes, int node, long unchangedNanos) {
     NodeReport report = nodes.roll().report(node);
     return nodes.map().shards().stream()
             .noneMatch(
@@ -105,8 +111,13 @@ public final class Membership {
                         || (shard.move() != null && shard.move().getFrom() == node))
         && (report == null
             ? nodes.roll().silentNanos(node) > ABSENT_NANOS
-            : report.getCopiesList().stream()
-                    .noneMatch(copy -> nodes.map().expects(copy.getShard()))
-                && report.getClients() == 0);
+            : hasLeft(nodes.map(), report, unchangedNanos));
+  }
+
+  /** One whose disk has failed takes no map, and so never hears that it should. */
+  private static boolean hasLeft(ShardMap map, NodeReport report, long unchangedNanos) {
+    return (unchangedNanos > ABSENT_NANOS && ShardMap.isNewer(map.stamp(), report.getStamp()))
+        || (report.getCopiesList().stream().noneMatch(copy -> map.expects(copy.getShard()))
+            && report.getClients() == 0);
   }
 }

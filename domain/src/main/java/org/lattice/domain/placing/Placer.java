@@ -46,6 +46,7 @@ public final class Placer {
   private @Nullable Split forked;
   private boolean changing;
   private long ledNanos;
+  private long changedNanos;
   private long handedOverNanos;
 
   public Placer(ShardParts parts, Neighbours node, MapLog log, Splitter splitter) {
@@ -57,7 +58,11 @@ public final class Placer {
     this.calls = new SeatCalls(parts, node);
     this.respite = new Respite(parts.loop());
     this.next = new Alarm(parts.loop(), this::step);
-    log.listen(this::wake);
+    log.listen(
+        () -> {
+          changedNanos = parts.loop().nanos();
+          wake();
+        });
   }
 
   /** Whether the root's leader has nothing left to do, by what one node has heard. */
@@ -81,6 +86,7 @@ public final class Placer {
       respite.begin(nodes(node.map()));
       ledNanos = parts.loop().nanos();
       handedOverNanos = ledNanos;
+      changedNanos = ledNanos;
       node.roll().listen(() -> parts.loop().execute(this::heard));
       wake();
     }
@@ -133,7 +139,12 @@ public final class Placer {
     long nanos = parts.loop().nanos();
     // A domain that never grows keeps its first map, and so no file of it.
     if (now.hasChanged() && nanos - ledNanos >= LISTEN_NANOS) {
-      map = SeatPlan.next(nodes(Membership.refresh(nodes(map))), moves.failedNewcomers());
+      map =
+          SeatPlan.next(
+              nodes(
+                  Membership.refresh(
+                      nodes(map), map.row().equals(now.row()) ? nanos - changedNanos : 0)),
+              moves.failedNewcomers());
     }
     if (!map.row().equals(now.row())) {
       await(log.change(map));

@@ -31,6 +31,7 @@ public final class SimulatedStorage {
   private byte[] memory = new byte[Storage.MEMORY_BYTES];
   private long maxJobNanos = 600_000;
   private long syncNanos;
+  private long backgroundNanos;
   private long readNanos;
   private boolean full;
   private boolean large;
@@ -188,6 +189,11 @@ public final class SimulatedStorage {
     shards.values().forEach(shard -> shard.setSyncTime(time));
   }
 
+  /** Every background job takes this much longer than {@link #setLatency} says. */
+  public void setBackgroundTime(Duration time) {
+    backgroundNanos = time.toNanos();
+  }
+
   /** The longest that a log write takes. Background jobs take up to ten times as long. */
   public void setLatency(Duration max) {
     maxJobNanos = max.toNanos();
@@ -255,7 +261,7 @@ public final class SimulatedStorage {
     public void submit(Runnable job, Runnable done, Consumer<RuntimeException> failed) {
       long now = scheduler.nanos();
       long nanos = scheduler.random().nextLong(maxJobNanos * (urgent ? 1 : 10) + 1);
-      nanos += urgent ? syncNanos : 0;
+      nanos += urgent ? syncNanos : backgroundNanos;
       long startNanos = Math.max(now, freeAtNanos) + nanos / 4;
       freeAtNanos = Math.max(now, freeAtNanos) + nanos + 1;
       Run run = new Run(job, done, failed);

@@ -40,6 +40,7 @@ public final class DiskLog {
   private long durable;
   private long durableAfterWrite;
   private long writeNanos;
+  private long writeStartNanos;
   private boolean writing;
   private boolean preallocating;
 
@@ -87,6 +88,11 @@ public final class DiskLog {
   /** How long a write and its sync have lately taken. */
   public long writeNanos() {
     return writeNanos;
+  }
+
+  /** For how long the write in progress has lasted, or 0. */
+  public long writingNanos() {
+    return writing ? scope.nanos() - writeStartNanos : 0;
   }
 
   /** What the disk showed to be committed. */
@@ -187,12 +193,12 @@ public final class DiskLog {
     gathered = new ArrayList<>();
     writing = true;
     durableAfterWrite = last();
-    long startNanos = scope.nanos();
+    writeStartNanos = scope.nanos();
     scope.urgently(
         () -> writes.forEach(write -> write.segment.write(write.offset, write.records)),
         () -> {
           writing = false;
-          writeNanos += (scope.nanos() - startNanos - writeNanos) / 8;
+          writeNanos += (scope.nanos() - writeStartNanos - writeNanos) / 8;
           durable = durableAfterWrite;
           write();
           onDurable.run();

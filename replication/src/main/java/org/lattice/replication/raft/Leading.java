@@ -183,6 +183,7 @@ final class Leading {
     frozenNanos = Math.min(silent, frozenNanos + heartbeat.lateNanos());
     silent -= silent < Timing.LONGEST_FREEZE ? frozenNanos : 0;
     if (silent >= Timing.CONTACT
+        || parts.diskHangs()
         || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
       unfit.run();
     } else {

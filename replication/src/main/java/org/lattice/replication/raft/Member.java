@@ -126,8 +126,12 @@ public final class Member {
   public boolean isServing() {
     return standing.hasProof()
         && hasContact()
-        && !lag.isLasting()
+        && !isBehind()
         && owner.applied() >= Math.max(catchUpIndex, standing.proofIndex());
+  }
+
+  private boolean isBehind() {
+    return lag.isLasting() || parts.diskHangs();
   }
 
   private boolean hasContact() {
@@ -140,7 +144,7 @@ public final class Member {
       return wait;
     } else if (!hasContact()) {
       return standing.isProven() ? "no leader" : "no leader; an election needs all three nodes";
-    } else if (lag.isLasting()) {
+    } else if (isBehind()) {
       return "behind, because its disk or its link to the leader does not keep up";
     } else if (!isServing()) {
       return "catching up";
@@ -356,7 +360,7 @@ public final class Member {
     leaderExpectsEveryone = append.getExpectsEveryone();
     if (append.getBacked()) {
       renewContact(append.getCommitIndex());
-      if (lag.isLasting()) {
+      if (isBehind()) {
         catchUpIndex = append.getCommitIndex();
       }
       lag.observe(following.received() < append.getCommitIndex(), scope.nanos());

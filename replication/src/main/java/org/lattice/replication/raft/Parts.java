@@ -15,6 +15,11 @@ record Parts(Scope scope, NodeState state, DiskLog log, RaftCore core, Voucher v
     scope.send(node, message.setTerm(state.term()));
   }
 
+  /** It has long been writing what the other two have committed, so this never befalls two. */
+  boolean diskHangs() {
+    return core.commitIndex() > log.durable() && log.writingNanos() >= Timing.LAG;
+  }
+
   void broadcast(Envelope.Builder message) {
     for (int peer : scope.peers()) {
       send(peer, message);
