@@ -74,12 +74,7 @@ final class Admission {
           if (targets.mayBeBehind(copy.id()) || view.isCatchingUp()) {
             view.showStatus();
           }
-          Runnable sync = () -> parts.barrier(() -> synced(viewer));
-          if (viewer.resumes()) {
-            sync.run();
-          } else {
-            view.prepareSnapshot(viewer.session.address(), sync);
-          }
+          view.prepareOpen(viewer.session.address(), () -> parts.barrier(() -> synced(viewer)));
         });
   }
 

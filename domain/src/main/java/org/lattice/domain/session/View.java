@@ -39,9 +39,6 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   /** More than this is checked in the background. */
   private static final int PROMPT_VERSIONS = 256;
 
-  /** A resume does not ask the host, which by then has sent what it was gathering. */
-  private static final long RESUMED_NANOS = 5 * SECOND;
-
   private static final long LINGER_NANOS = SECOND;
   private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
 
@@ -130,8 +127,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     return holders;
   }
 
-  /** Runs {@code done} once the status is true of a snapshot. */
-  void prepareSnapshot(String address, Runnable done) {
+  /** Runs {@code done} once the status is true of what a new viewer is shown. */
+  void prepareOpen(String address, Runnable done) {
     if (status.getTarget() > copy.version()) {
       done.run(); // It says that it is behind.
       return;
@@ -153,12 +150,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   @Override
   public boolean isWatched() {
     return viewers.stream()
-        .filter(viewer -> !viewer.resumes() || nanos() - viewer.openedNanos >= RESUMED_NANOS)
         .anyMatch(viewer -> viewer.state != Viewer.State.SYNCING && viewer.asStranger == null);
-  }
-
-  long nanos() {
-    return parts.loop().nanos();
   }
 
   /** Why the account cannot open it now, or null if it can. */

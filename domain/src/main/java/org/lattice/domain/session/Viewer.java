@@ -59,10 +59,7 @@ final class Viewer {
   /** While resuming, the last version sent. */
   long position;
 
-  final long openedNanos;
-
   Viewer(Session session, View view, ToShard.Open asked) {
-    this.openedNanos = view.nanos();
     this.session = session;
     this.view = view;
     this.open = asked.open();
