@@ -7,6 +7,12 @@
 **A reset overtook `Goodbye`.** A socket was closed straight after its close frame, so unread input reset it. It now ends only its output, and reads on until the client closes, or for 5 s. So long it also keeps its place.
 The test is `WebSocketTest.aClientThatIsStillSendingIsNotReset`.
 
+**Two held writes swapped.** Each write is a writer of its own, and a host keeps only each writer's order. A write over 4 KiB is paced, so a later small one overtook it, and a restart read the outbox in the order of writers' ids.
+Now a writer's first delta leaves only once those of its author's earlier writers in that conversation are answered (`Submitter`). From format 5 the outbox stores the log index of each. `HeldOrderTest` failed in all four cases before.
+
+It costs a round trip for each write: an earlier trial took 20 s for 200 held posts over a link of 50 ms. A new editor's first keystroke waits behind its account's held writes too. Having each write name the one that it follows would be faster, but hosts of earlier releases would ignore that.
+A stopped copy hears no answers, so there the next write leaves after some seconds. Deltas that return to the outbox, because the host's entries for them were false, have lost their place.
+
 ## No fault
 
 **A private reply has no banner while an invitation to its parent is held.** In its place the page says that not everyone here is in the parent, and that only the people here can see it. Both are true, and the host may yet refuse. `invitations.test.ts` now asserts the notice.
@@ -15,7 +21,6 @@ The test is `WebSocketTest.aClientThatIsStillSendingIsNotReset`.
 
 | Fault | Attempt | What it showed | Test |
 |---|---|---|---|
-| Two held writes swap, as when the first is over 4 KiB. | A writer's first delta waited for its author's earlier writers. | The order held, but 200 held posts took 20 s over a link of 50 ms, where they arrive together. A second device's typing would wait too, and the stored outbox has no order. A full fix needs a write to name the one that it follows. | `OpenFaultsTest` |
 | Only the first of two who delete the same words can undo. | Either's undo restored them. | If both undo they stand twice, and the seeded test of crossing edits doubled a letter. | `unit/open-bugs.test.ts` |
 | Another device does not list a refused invitation. | Every refused delta was kept and listed. | It is listed, but an item has only text, so it does not say what was undone. By reading, each mistyped address would also hold all of an account's devices at "Not all saved". | `OpenFaultsTest` |
 

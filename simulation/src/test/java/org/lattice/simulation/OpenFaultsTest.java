@@ -13,9 +13,7 @@ import org.lattice.document.Role;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
-import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.RefusedTexts;
-import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Known issues. Each test ends with what would be right, and passes only while that fails. */
 class OpenFaultsTest extends CallStory {
@@ -27,40 +25,6 @@ class OpenFaultsTest extends CallStory {
         await(new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery("needle", null, "", 9)));
 
     stillFails(() -> assertThat(page.conversations()).hasSize(1));
-  }
-
-  @Test
-  void aResumedSocketIsToldThatItIsBehind() {
-    setRelay(200, Double.POSITIVE_INFINITY);
-    var resume = pad().setVersion(1).setHash(await(reads(ALICE).document(PAD, one -> one.hash())));
-    typeUnwatched("!");
-
-    RawClient bob = open(BOB, resume);
-    federation.await("it is resumed", () -> !bob.received(ServerMessage::hasResumed).isEmpty());
-    federation.runFor(ofMillis(50));
-
-    int entries =
-        bob.received(ServerMessage::hasUpdate).stream()
-            .mapToInt(one -> one.getUpdate().getChangesCount())
-            .sum();
-    stillFails(
-        () ->
-            assertThat(entries == 2 || !bob.received(ServerMessage::hasStatus).isEmpty()).isTrue());
-  }
-
-  @Test
-  void writesThatAreHeldOneAfterTheOtherKeepTheirOrder() {
-    federation.linkDown(A);
-    var first = post(BOB, "1", "Firing. ".repeat(1000));
-    federation.runFor(ofSeconds(5));
-    var second = post(BOB, "2", "Resolved.");
-    federation.runFor(ofSeconds(30));
-    federation.heal(A);
-
-    long firing = ((Outcome.Saved) await(first)).version();
-    long resolved = ((Outcome.Saved) await(second)).version();
-
-    stillFails(() -> assertThat(firing).isLessThan(resolved));
   }
 
   @Test

@@ -2,6 +2,9 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,6 +43,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
  *
+ * <p>A host keeps only each writer's order, and each write of a program is a writer. So an author's
+ * first deltas in one conversation go one at a time, in the order in which they came.
+ *
  * <p>A departure waits for what its author's other writers hold, or the host would refuse that.
  */
 public final class Submitter {
@@ -58,6 +64,9 @@ public final class Submitter {
   private final Link link;
   private final Map<Key, Progress> writers = new LinkedHashMap<>();
 
+  /** The writers whose first delta is unanswered, oldest first. Departures have their own rule. */
+  private final SetMultimap<Line, Progress> lines = LinkedHashMultimap.create();
+
   private final LinkedHashSet<Progress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
   private final LinkedHashSet<Progress> departing = new LinkedHashSet<>();
@@ -69,7 +78,13 @@ public final class Submitter {
   /** Of the live batches that wait for their signature. */
   private int unsignedBytes;
 
-  private record Key(String conversation, WriterId writer) {}
+  private record Key(String conversation, WriterId writer) {
+    Line line() {
+      return new Line(conversation, writer.author());
+    }
+  }
+
+  private record Line(String conversation, String author) {}
 
   /** How far one writer's deltas have got. The deltas themselves are in the outbox. */
   private static final class Progress {
@@ -83,6 +98,7 @@ public final class Submitter {
     long waitingSinceNanos;
     int attempts;
     boolean refusalLogged;
+    boolean inLine;
 
     /** It has sent a delta that is too large to go live. */
     boolean large;
@@ -148,12 +164,13 @@ public final class Submitter {
   public void hurry(ConversationCopy copy, Delta delta) {
     Progress writer = progress(copy.id(), delta.writer());
     waits.begin(delta.writer().id() + delta.number());
+    lineUp(writer, delta);
     boolean next =
         writer.sent == 0
             ? copy.outbox().lastNumber(delta.writer()) == 0
             : delta.number() == writer.sent + 1;
     if (next
-        && !waitsToDepart(writer, delta)
+        && !mustWait(writer, delta)
         && delta.bytes().size() <= LIVE_RUN_BYTES
         && awaitingCredit.isEmpty()
         && hasCredit()) {
@@ -166,6 +183,7 @@ public final class Submitter {
 
   public void held(ConversationCopy copy, WriterId id) {
     Progress writer = progress(copy.id(), id);
+    lineUp(writer, copy.outbox().find(id, 1));
     long last = copy.outbox().lastNumber(id);
     if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
       // It overtook one that could not be hurried, and that had not reached the outbox yet.
@@ -184,6 +202,7 @@ public final class Submitter {
         continue;
       }
       long number = delta.number();
+      leaveLine(writer);
       long last = copy.outbox().lastNumber(delta.writer());
       writer.sent = Math.max(writer.sent, number);
       writer.attempts = 0;
@@ -201,6 +220,14 @@ public final class Submitter {
           send(writer);
         }
       }
+    }
+  }
+
+  /** A refusal has been applied to the outbox. */
+  public void dropped(ConversationCopy copy, WriterId id) {
+    Progress writer = writers.get(new Key(copy.id(), id));
+    if (writer != null && copy.outbox().find(id, 1) == null) {
+      leaveLine(writer);
     }
   }
 
@@ -300,12 +327,43 @@ public final class Submitter {
     long windowEnd = outbox.lastNumber(id) - outbox.count(id) + window;
     List<Delta> unsent = new ArrayList<>();
     for (Delta delta : outbox.after(id, writer.sent)) {
-      if (unsent.size() == limit || delta.number() > windowEnd || waitsToDepart(writer, delta)) {
+      if (unsent.size() == limit || delta.number() > windowEnd || mustWait(writer, delta)) {
         break;
       }
       unsent.add(delta);
     }
     return unsent;
+  }
+
+  private void lineUp(Progress writer, @Nullable Delta delta) {
+    if (delta != null && delta.number() == 1 && !isDeparture(delta)) {
+      writer.inLine = true;
+      lines.put(writer.key.line(), writer);
+    }
+  }
+
+  private void leaveLine(Progress writer) {
+    if (!writer.inLine) {
+      return;
+    }
+    writer.inLine = false;
+    lines.remove(writer.key.line(), writer);
+    Progress next = Iterables.getFirst(lines.get(writer.key.line()), null);
+    if (next != null && next.sent == 0) {
+      next.waitingSinceNanos = term.loop().nanos();
+      send(next);
+    }
+  }
+
+  private boolean mustWait(Progress writer, Delta delta) {
+    return waitsInLine(writer) || waitsToDepart(writer, delta);
+  }
+
+  private boolean waitsInLine(Progress writer) {
+    return writer.inLine
+        && lines.get(writer.key.line()).stream()
+            .takeWhile(other -> !other.equals(writer))
+            .anyMatch(other -> !hasHadItsTurn(other.key.conversation(), other.key.writer()));
   }
 
   /** If so, the writer tries again when something of its conversation is answered. */
@@ -396,7 +454,7 @@ public final class Submitter {
       } else if (now - writer.waitingSinceNanos >= patience
           && !backlog.contains(writer)
           && !awaitingCredit.contains(writer)) {
-        writer.attempts++;
+        writer.attempts += writer.mostSent > 0 ? 1 : 0;
         startAgain(writer);
       }
     }
@@ -406,6 +464,7 @@ public final class Submitter {
   private void startAgain(Progress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
       writers.remove(writer.key, writer);
+      leaveLine(writer);
       return;
     }
     writer.sent = 0;

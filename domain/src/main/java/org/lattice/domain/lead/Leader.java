@@ -20,6 +20,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Signing;
@@ -41,6 +42,7 @@ import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
  * The node that leads, for one term: the only one that proposes to the log or talks to other
@@ -308,6 +310,13 @@ public final class Leader implements Ledger.Listener {
   @Override
   public void answered(ConversationCopy copy, List<Delta> deltas) {
     home().host(copy.host()).submitter().answered(copy, deltas);
+  }
+
+  @Override
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    if (!copy.hosted() && refusal.hasProof()) {
+      home().host(copy.host()).submitter().dropped(copy, Refusals.writer(refusal));
+    }
   }
 
   @Override

@@ -94,7 +94,7 @@ final class Application {
     long last = copy.outbox.lastNumber(writer);
     if (last == 0 ? OwnDeltas.continues(ledger, copy, hold, delta) : delta.number() == last + 1) {
       effects.touch();
-      copy.outbox.add(delta);
+      copy.outbox.add(delta, effects.format >= 5 ? effects.index : 0);
       ledger.meet(copy.host());
       effects.announce(listener -> listener.held(copy, writer));
     }

@@ -19,6 +19,7 @@ final class EntryStore implements Store {
           Keys.DOCUMENT,
           Keys.CHECKPOINT,
           Keys.OUTBOX,
+          Keys.HELD_AT,
           Keys.LINK,
           Keys.CHANGE,
           Keys.RENEWED_HEAD,

@@ -121,6 +121,10 @@ public enum Keys {
   ADDED_AGAIN('>', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer, number: a delta. */
   OUTBOX('o', Owner.CONVERSATION),
+  /**
+   * Conversation, author, writer whose first delta is in the outbox: the log index that held it.
+   */
+  HELD_AT(',', Owner.CONVERSATION),
   /** Domain that shares a conversation with us: nothing. */
   PEER('p', Owner.EACH),
   /** Conversation, another that once named it as its parent: nothing. */

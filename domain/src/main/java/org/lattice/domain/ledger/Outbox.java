@@ -2,13 +2,16 @@ package org.lattice.domain.ledger;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -31,7 +34,7 @@ public final class Outbox {
   private final String conversation;
   private final String host;
   private final OutboxShares shares;
-  private final Map<WriterId, HeldRun> runs = new LinkedHashMap<>();
+  private final SequencedMap<WriterId, HeldRun> runs = new LinkedHashMap<>();
   private final List<byte[]> answeredRows = new ArrayList<>();
 
   /** For {@link Keys#LINK}. Computed when the copy is flushed, not for each keystroke. */
@@ -43,7 +46,14 @@ public final class Outbox {
     /** By number. */
     final TreeMap<Long, Delta> deltas = new TreeMap<>();
 
+    /** The log index that held the writer's first delta, or 0 if that is not known. */
+    final long heldAt;
+
     long storedNumber;
+
+    HeldRun(long heldAt) {
+      this.heldAt = heldAt;
+    }
   }
 
   Outbox(String conversation, String host, OutboxShares shares) {
@@ -60,6 +70,7 @@ public final class Outbox {
     return bytes;
   }
 
+  /** Those whose first delta is here are in the order in which that was held. */
   public Set<WriterId> writers() {
     return runs.keySet();
   }
@@ -112,16 +123,18 @@ public final class Outbox {
     return left > 0;
   }
 
-  void add(Delta delta) {
-    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).deltas.put(delta.number(), delta);
+  void add(Delta delta, long index) {
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun(delta.number() == 1 ? index : 0))
+        .deltas
+        .put(delta.number(), delta);
     bytes += delta.bytes().size();
     shares.added(host, delta);
   }
 
   /** Returns a delta that has left, as its writer's first. */
   void putBack(Delta delta) {
-    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).storedNumber = 0;
-    add(delta);
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun(0)).storedNumber = 0;
+    add(delta, 0);
   }
 
   /**
@@ -166,9 +179,16 @@ public final class Outbox {
         prefix,
         Keys.end(prefix),
         (_, value) -> {
-          add(Stored.delta(Stored.wrap(value)));
+          Delta delta = Stored.delta(Stored.wrap(value));
+          byte[] index = delta.number() == 1 ? store.get(heldAtKey(delta)) : null;
+          add(delta, index == null ? 0 : Longs.fromByteArray(index));
           return true;
         });
+    runs.entrySet().stream()
+        .map(Map.Entry::copyOf)
+        .sorted(Comparator.comparingLong(run -> run.getValue().heldAt))
+        .toList()
+        .forEach(run -> runs.putLast(run.getKey(), run.getValue()));
     runs.values().forEach(run -> run.storedNumber = run.deltas.lastKey());
   }
 
@@ -181,6 +201,9 @@ public final class Outbox {
     for (HeldRun run : runs.values()) {
       for (Delta delta : run.deltas.tailMap(run.storedNumber, false).values()) {
         batch.put(key(delta), delta.bytes().toByteArray());
+        if (delta.number() == 1 && run.heldAt > 0) {
+          batch.put(heldAtKey(delta), Longs.toByteArray(run.heldAt));
+        }
       }
       run.storedNumber = run.deltas.lastKey();
     }
@@ -200,6 +223,9 @@ public final class Outbox {
       shares.removed(host, delta);
       if (delta.number() <= run.storedNumber) {
         answeredRows.add(key(delta));
+        if (delta.number() == 1 && run.heldAt > 0) {
+          answeredRows.add(heldAtKey(delta));
+        }
       }
     }
     if (deltas.isEmpty()) {
@@ -208,6 +234,10 @@ public final class Outbox {
       links.put(writer, fromFront ? last::link : last::previous);
     }
     return removed;
+  }
+
+  private byte[] heldAtKey(Delta first) {
+    return Keys.HELD_AT.of(conversation, first.writer());
   }
 
   private byte[] key(Delta delta) {
