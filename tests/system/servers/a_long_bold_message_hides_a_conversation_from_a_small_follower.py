@@ -3,8 +3,6 @@
 The host has 4 GiB. Alice pastes 1.4 million bold characters into one message, and deletes it.
 
 With --control they are not bold.
-
-Tags: known issue
 """
 
 import rig as harness

@@ -160,9 +160,9 @@ public final class Conversation extends Document {
     return bulkWith(grown) <= mostBulk;
   }
 
-  /** A message is unpacked whole, and each of its characters may have a style of its own. */
-  boolean hasRoomForMessage(long items, long attributeWeight) {
-    return Styles.mostHeapBytes(items, attributeWeight) <= mostBulk;
+  /** Of one message. */
+  long mostStyles() {
+    return mostBulk / Styles.STYLE_BYTES;
   }
 
   private long bulkWith(Totals content) {

@@ -185,7 +185,7 @@ final class Draft {
     }
     Totals grown = budget.charge(result, items, totals);
     checkRoom(grown);
-    checkRoomInMessage(items, grown);
+    checkRoomInMessage(items, result, grown);
     if (!isLast) {
       if (forks == null) {
         forks = new HashMap<>();
@@ -201,11 +201,14 @@ final class Draft {
     }
   }
 
-  private void checkRoomInMessage(ItemTree items, Totals grown) {
+  /** A message is unpacked whole, with a style for each run of its formatted characters. */
+  private void checkRoomInMessage(ItemTree items, Op.Edit edit, Totals grown) {
     long moreWeight = grown.attributeWeight() - totals.attributeWeight();
-    long size = items.size() + grown.items() - totals.items();
+    long most = conversation.mostStyles();
     if (moreWeight > 0
-        && !conversation.hasRoomForMessage(size, items.attributeWeight() + moreWeight)) {
+        && items.size() + grown.items() - totals.items() > most
+        && (items.attributeWeight() + moreWeight) / Limits.ATTRIBUTE_WEIGHT > most
+        && items.mayPassRuns(most, edit)) {
       throw new NoRoomException(conversation.id());
     }
   }

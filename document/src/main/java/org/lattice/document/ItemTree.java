@@ -30,6 +30,11 @@ final class ItemTree {
   /** No item's attributes weigh more. It is negative until it is first asked for. */
   private long heaviest = -1;
 
+  /** The runs of live items with equal attributes, when they were last counted. -1 before. */
+  private int countedRuns = -1;
+
+  private long stepsSinceCount;
+
   /** Who inserted last, and the largest stamp from before they began. */
   private int lastWriter = Integer.MIN_VALUE;
 
@@ -59,6 +64,8 @@ final class ItemTree {
     generation = original.generation + 1;
     attributeWeight = original.attributeWeight;
     heaviest = original.heaviest;
+    countedRuns = original.countedRuns;
+    stepsSinceCount = original.stepsSinceCount;
     lastWriter = original.lastWriter;
     beforeLastWriter = original.beforeLastWriter;
   }
@@ -197,6 +204,35 @@ final class ItemTree {
     return most;
   }
 
+  /**
+   * Whether there would be more runs of equal attributes than this, if each of the edit's steps
+   * added two. The answer follows from the content alone.
+   */
+  boolean mayPassRuns(long most, Op.Edit edit) {
+    long room = most - 2L * edit.steps().size();
+    if (countedRuns < 0 || (stepsSinceCount > 0 && countedRuns + 2 * stepsSinceCount > room)) {
+      countedRuns = countRuns();
+      stepsSinceCount = 0;
+    }
+    return countedRuns > room;
+  }
+
+  private int countRuns() {
+    List<Leaf> leaves = new ArrayList<>();
+    collect(root(), leaves);
+    int runs = 0;
+    Attributes last = null;
+    for (Leaf leaf : leaves) {
+      for (int i = 0; i < leaf.size; i = leaf.alikeEnd(i)) {
+        if (leaf.item(i) >= 0 && !leaf.attributes(i).equals(last)) {
+          last = leaf.attributes(i);
+          runs++;
+        }
+      }
+    }
+    return runs;
+  }
+
   private void noteItemOf(long weight) {
     if (heaviest >= 0) {
       heaviest = Math.max(heaviest, weight);
@@ -306,6 +342,7 @@ final class ItemTree {
       top = root().writableBy(generation);
     }
     savedRuns = ByteString.EMPTY;
+    stepsSinceCount += edit.steps().size();
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {
       Step step = edit.steps().get(i);

@@ -1,6 +1,8 @@
 package org.lattice.document;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +21,9 @@ public final class PrivateReplies {
     return Names.isConversation(conversation) ? conversation : null;
   }
 
-  /** Whether all who take part in the reply, or have written in it, take part in the parent. */
-  public static boolean belongs(Conversation reply, Conversation parent) {
-    return outsider(reply.participants().keySet(), parent).isEmpty()
-        && outsider(reply.authors(), parent).isEmpty();
+  /** Those who must all take part in the parent: who take part in the reply, or wrote in it. */
+  public static List<String> people(Conversation reply) {
+    return Sets.union(reply.participants().keySet(), reply.authors()).stream().sorted().toList();
   }
 
   public static Optional<String> outsider(Collection<String> addresses, Conversation parent) {

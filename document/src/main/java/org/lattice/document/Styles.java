@@ -17,7 +17,7 @@ final class Styles {
   /** Older styles are listed again, not searched, so that no writer can make a format slow. */
   private static final int SEARCHED = 4;
 
-  private static final int STYLE_BYTES = 56;
+  static final int STYLE_BYTES = 56;
 
   private final Attributes[] byNumber;
 
@@ -45,6 +45,9 @@ final class Styles {
   /** Gives attributes to some live items that have none, and returns the styles afterwards. */
   Styles add(int[] items, int from, int to, Attributes attributes) {
     int number = find(byNumber, byNumber.length, attributes);
+    if (number == byNumber.length) {
+      number = Math.min(beside(items, from - 1, -1, attributes), beside(items, to, 1, attributes));
+    }
     for (int i = from; i < to; i++) {
       items[i] |= number << SHIFT;
     }
@@ -54,6 +57,20 @@ final class Styles {
     Attributes[] more = Arrays.copyOf(byNumber, number + 1);
     more[number] = attributes;
     return new Styles(more);
+  }
+
+  /** The style of the nearest live item on one side if it has the attributes, or else a new one. */
+  private int beside(int[] items, int from, int direction, Attributes attributes) {
+    for (int i = from; i >= 0 && i < items.length; i += direction) {
+      if (items[i] >= 0) {
+        // Room past the last item may hold what a split left there.
+        int number = number(items[i]);
+        return number < byNumber.length && byNumber[number].equals(attributes)
+            ? number
+            : byNumber.length;
+      }
+    }
+    return byNumber.length;
   }
 
   /** Returns {@code count} for a new style. */
@@ -67,11 +84,6 @@ final class Styles {
       }
     }
     return count;
-  }
-
-  /** The most that the styles of so many items can take, besides their text. */
-  static long mostHeapBytes(long items, long attributeWeight) {
-    return Math.min(items, attributeWeight / Limits.ATTRIBUTE_WEIGHT) * STYLE_BYTES;
   }
 
   /** As if no other leaf shared them, and without their text. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.document.Host.ALICE;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -74,12 +75,52 @@ final class LittleMemoryTest {
   void aMessageGainsNoMoreStylesThanCouldBeUnpacked() throws Exception {
     host.conversation.limitBulk(1 << 20);
     var _ = host.submit(ALICE, Host.edit(Host.insert(0, "x".repeat(30_000))));
-    Attributes style = Attributes.of("c", "1");
-    var _ = host.submit(ALICE, Host.edit(new Step.Format(0, 10_000, style)));
+    var _ = host.submit(ALICE, styleEach(0, 9000));
 
-    assertThatThrownBy(() -> host.submit(ALICE, Host.edit(new Step.Format(10_000, 10_000, style))))
+    assertThatThrownBy(() -> host.submit(ALICE, styleEach(9000, 10_000)))
         .isInstanceOf(NoRoomException.class);
     var _ = host.submit(ALICE, Host.edit(Host.insert(0, "plain text still fits")));
+  }
+
+  @Test
+  void charactersThatShareAStyleCountAsOne() throws Exception {
+    host.conversation.limitBulk(1 << 20);
+    Attributes bold = Attributes.of("bold", "1");
+
+    var _ = host.submit(ALICE, Host.edit(new Step.Insert(0, "x".repeat(30_000), bold)));
+    Op typing = new Op.Edit(1, Collections.nCopies(1000, new Step.Insert(7, "y", bold)));
+    for (int i = 0; i < 20; i++) {
+      var _ = host.submit(ALICE, typing);
+    }
+
+    assertThat(host.conversation.text(1)).hasSize(50_000);
+  }
+
+  @Test
+  void typingInManyRunsAddsNoStyles() throws Exception {
+    Host other = Host.withText("");
+    int runs = 8;
+    for (int length = 0; length < 16; length++) {
+      for (int run = 0; run < runs; run++) {
+        int at = run * (length + 1);
+        var _ = host.submit(ALICE, Host.edit(new Step.Insert(at, "x", style(run))));
+        var _ = other.submit(ALICE, Host.edit(new Step.Insert(at, "x", style(0))));
+      }
+    }
+
+    assertThat(host.conversation.weight() - other.conversation.weight()).isLessThan(runs * 56);
+  }
+
+  private static Op styleEach(int from, int count) {
+    return new Op.Edit(
+        1,
+        IntStream.range(0, count)
+            .<Step>mapToObj(i -> new Step.Format(i == 0 ? from : 0, 1, style(i)))
+            .toList());
+  }
+
+  private static Attributes style(int number) {
+    return Attributes.of("c", Integer.toHexString(number % 16));
   }
 
   private void post(int characters, IntFunction<String> value) throws Exception {
