@@ -4,8 +4,6 @@ A node has the smallest memory. Alice has a conversation of 46 MB and a private 
 same size, both within the limit. Nothing else goes on. She pages through her inbox.
 
 With --control the second is an ordinary conversation.
-
-Tags: known issue
 """
 
 import os

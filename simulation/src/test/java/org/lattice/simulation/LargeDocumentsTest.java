@@ -16,10 +16,15 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
+import org.lattice.document.Names;
+import org.lattice.document.PrivateReplies;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.SignerGate;
+import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.People;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -136,6 +141,25 @@ class LargeDocumentsTest {
     assertThat(mostInMemory).isLessThanOrEqualTo(SMALL.cacheBytes());
   }
 
+  @Test
+  void anInboxListsAPrivateReplyThatDoesNotFitBesideItsParent() {
+    List.of(ALICE, BOB).forEach(federation::account);
+    fill(2);
+    String parent = ids.getFirst() + "#" + User.FIRST_MESSAGE;
+    OpenConversation reply = federation.user(ALICE).open(ids.getLast());
+    var _ = reply.edit(editor -> editor.setAttribute(PrivateReplies.PARENT, parent));
+    saveAndClose(reply);
+    federation.runFor(ofSeconds(100));
+
+    for (String reader : List.of(ALICE, BOB)) {
+      SimulatedNode node = federation.domain(Names.domainOf(reader)).leader();
+      var page = new Inbox(node.domain(), reader).list(new InboxQuery("", null, "", 9));
+      federation.await("it is listed", page::isDone);
+
+      assertThat(page.join().conversations()).map(Summary::parent).containsExactly(parent, null);
+    }
+  }
+
   private void readAllAtOnce(SimulatedNode node, String reader) {
     var reads = ids.stream().map(id -> read(node, reader, id)).toList();
     watch(node, () -> reads.stream().allMatch(CompletableFuture::isDone));
@@ -178,7 +202,11 @@ class LargeDocumentsTest {
       var _ = host.leader().domain().operator().halve(shard);
       federation.runFor(ofSeconds(5));
     }
-    for (int i = 0; i < CONVERSATIONS; i++) {
+    fill(CONVERSATIONS);
+  }
+
+  private void fill(int conversations) {
+    for (int i = 0; i < conversations; i++) {
       OpenConversation pad = federation.user(ALICE).create("pad" + i, ">", List.of(BOB));
       var _ =
           pad.edit(

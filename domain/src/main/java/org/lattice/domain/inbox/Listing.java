@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.lattice.document.NoRoomException;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.gather.Gathering;
+import org.lattice.domain.gather.Questions;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
@@ -65,11 +67,19 @@ final class Listing {
   private boolean lacksRoom;
 
   private boolean mayScan;
-  private @Nullable ForeignParent foreignParent;
 
   private @Nullable Place current;
   private @Nullable Search search;
-  private @Nullable String repliesTo;
+  private @Nullable Reply reply;
+
+  /**
+   * All that is still needed of a conversation that names a parent, since the two documents may not
+   * fit in memory together.
+   *
+   * @param foreignWord whether it is a private reply, if another shard holds the parent
+   */
+  private record Reply(
+      Summary summary, ParentQuestion question, @Nullable CompletableFuture<Boolean> foreignWord) {}
 
   record Parts(
       Loop loop,
@@ -164,8 +174,8 @@ final class Listing {
   }
 
   private @Nullable CompletableFuture<?> awaited() {
-    if (foreignParent != null) {
-      return foreignParent.isReply();
+    if (reply != null && reply.foreignWord() != null) {
+      return reply.foreignWord();
     }
     return drafts.awaited() != null ? drafts.awaited() : walk.awaited();
   }
@@ -208,13 +218,23 @@ final class Listing {
       mayScan = inboxes.scans().take(address, copy.documentWeight()) || isRead(current);
       paused = !mayScan;
     }
-    if (mayScan && !visit(copy, current)) {
-      mayScan = false;
-      walk.pass();
-      current = null;
-      search = null;
-      foreignParent = null;
+    if (!mayScan || (reply == null && visit(copy, current))) {
+      return;
     }
+    if (reply != null) {
+      Boolean belongs = belongs(reply);
+      if (belongs == null) {
+        return;
+      }
+      if (belongs || parent == null) {
+        add(current, belongs ? reply.summary() : reply.summary().withoutParent());
+      }
+    }
+    mayScan = false;
+    walk.pass();
+    current = null;
+    search = null;
+    reply = null;
   }
 
   private Portion page() {
@@ -252,17 +272,12 @@ final class Listing {
     if (!ledger.access().admits(copy, document, address)) {
       return false;
     }
+    String repliesTo = document.attributes().get(PrivateReplies.PARENT);
+    String named = PrivateReplies.conversationIn(repliesTo);
+    if (parent != null && !parent.equals(named)) {
+      return false;
+    }
     if (search == null) {
-      String named =
-          PrivateReplies.conversationIn(document.attributes().get(PrivateReplies.PARENT));
-      Boolean isReply = named == null ? Boolean.FALSE : isReplyTo(named, document);
-      if (isReply == null) {
-        return true;
-      }
-      if (parent != null && !(isReply && parent.equals(named))) {
-        return false;
-      }
-      repliesTo = isReply ? document.attributes().get(PrivateReplies.PARENT) : null;
       search = new Search(words, document);
       reading.accept(copy.id());
     }
@@ -270,7 +285,13 @@ final class Listing {
       return true;
     }
     if (search.matches()) {
-      add(place, summarise(ledger, copy, address, search.match(), repliesTo));
+      Summary summary =
+          summarise(ledger, copy, address, search.match(), named == null ? null : repliesTo);
+      if (named == null) {
+        add(place, summary);
+      } else if (filter.takes(summary)) {
+        reply = ask(summary, named, PrivateReplies.people(document));
+      }
     }
     ledger.cache().keepDocument(copy);
     return false;
@@ -332,18 +353,37 @@ final class Listing {
     return ReadMarks.isAt(ledger.store(), address, place);
   }
 
+  private Reply ask(Summary summary, String named, List<String> people) {
+    ParentQuestion question =
+        ParentQuestion.newBuilder()
+            .setParent(named)
+            .setAddress(address)
+            .addAllPeople(people)
+            .setMustRead(true)
+            .build();
+    return new Reply(
+        summary,
+        question,
+        ledger.holds(named)
+            ? null
+            : parts
+                .gathering()
+                .askHolder(named, Questions.PARENT, question)
+                .thenApply(answer -> answer.getDenial().isEmpty()));
+  }
+
   /** Null if it takes another step to tell. */
-  private @Nullable Boolean isReplyTo(String named, Conversation reply) {
-    if (!ledger.holds(named)) {
-      ParentQuestion question = ForeignParent.question(named, address, reply);
-      // The reply may have gained people while the answer was on its way.
-      if (foreignParent == null || !foreignParent.question().equals(question)) {
-        foreignParent = ForeignParent.ask(parts.gathering(), question);
-        return null;
-      }
-      return foreignParent.isReply().join();
+  private @Nullable Boolean belongs(Reply asked) {
+    CompletableFuture<Boolean> word = asked.foreignWord();
+    if (word != null) {
+      return word.state() == Future.State.SUCCESS ? word.resultNow() : null;
     }
-    ConversationCopy parentCopy = ledger.conversation(named);
+    ParentQuestion question = asked.question();
+    if (!ledger.holds(question.getParent())) { // A split has taken it since.
+      reply = ask(asked.summary(), question.getParent(), question.getPeopleList());
+      return null;
+    }
+    ConversationCopy parentCopy = ledger.conversation(question.getParent());
     if (!ledger.documents().canLoad(parentCopy)) {
       noteNoRoom(parentCopy);
       return false;
@@ -353,6 +393,6 @@ final class Listing {
     }
     Conversation document = ledger.documents().of(parentCopy);
     return ledger.access().admits(parentCopy, document, address)
-        && PrivateReplies.belongs(reply, document);
+        && PrivateReplies.outsider(question.getPeopleList(), document).isEmpty();
   }
 }

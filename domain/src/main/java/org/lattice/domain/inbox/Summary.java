@@ -81,6 +81,25 @@ public record Summary(
         attention);
   }
 
+  Summary withoutParent() {
+    return new Summary(
+        id,
+        title,
+        snippet,
+        version,
+        readVersion,
+        unread,
+        invited,
+        newGuest,
+        match,
+        updatedMillis,
+        participants,
+        absent,
+        participantCount,
+        null,
+        attention);
+  }
+
   boolean isUnread() {
     return attention.markedUnread()
         || attention.mention() != null
