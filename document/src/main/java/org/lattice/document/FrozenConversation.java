@@ -49,6 +49,10 @@ public final class FrozenConversation {
     return weight;
   }
 
+  public Map<String, Role> participants() {
+    return participants;
+  }
+
   /** As {@link Conversation#absent}. */
   public Map<String, Standing> absent() {
     return absent;

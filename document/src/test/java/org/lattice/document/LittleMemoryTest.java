@@ -108,7 +108,7 @@ final class LittleMemoryTest {
       }
     }
 
-    assertThat(host.conversation.weight() - other.conversation.weight()).isLessThan(runs * 56);
+    assertThat(host.conversation.weight() - other.conversation.weight()).isLessThan(runs * 56L);
   }
 
   private static Op styleEach(int from, int count) {

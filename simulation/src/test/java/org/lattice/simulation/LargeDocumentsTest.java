@@ -11,13 +11,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Role;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
@@ -97,9 +97,6 @@ class LargeDocumentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it loads each document without waiting for room",
-      withExceptions = AssertionError.class)
   void looksForDisabledMembersTakeTurns() {
     splitAndFill();
     SimulatedNode node = host.leader();
@@ -108,7 +105,7 @@ class LargeDocumentsTest {
 
     for (String id : ids) {
       var ledger = requireNonNull(node.domainOf(id).services()).ledger();
-      var _ = People.absent(ledger, id, Map.of());
+      assertThat(People.absent(ledger, id, Map.of(ALICE, Role.OWNER), Map.of())).isEmpty();
     }
 
     watch(node, () -> true);
@@ -116,9 +113,6 @@ class LargeDocumentsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it loads each document without waiting for room",
-      withExceptions = AssertionError.class)
   void checksOfAKeyUnderAWrongClockTakeTurns() {
     splitAndFill();
     SimulatedNode node = host.leader();

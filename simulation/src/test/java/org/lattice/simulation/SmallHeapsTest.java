@@ -14,13 +14,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
+import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.domain.budget.Budget;
 import org.lattice.domain.inbox.Choices;
 import org.lattice.domain.inbox.InboxPage;
@@ -32,6 +33,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Attentions;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.setup.Settings;
@@ -128,7 +130,6 @@ class SmallHeapsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a write needs the document", withExceptions = AssertionError.class)
   void aMemberLeavesAConversationThatIsTooLargeForItsNode() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
     String id = shareTooLarge(federation);
@@ -139,14 +140,25 @@ class SmallHeapsTest {
             node.process(),
             new Write.Caller(BOB, federation.account(BOB).token(), "leave", 10_000));
 
-    assertSucceeds(
-        federation, write.apply(id, new Change.Plain(List.of(new Op.RemoveParticipant(BOB)))));
+    Change leave = new Change.Plain(List.of(new Op.RemoveParticipant(BOB)));
 
-    assertThat(federation.user(ALICE).open(id).document().role(BOB)).isNull();
+    var first = write.apply(id, leave);
+    assertSucceeds(federation, first);
+    assertThat(first.join()).isInstanceOf(Outcome.Saved.class);
+    assertThat(page(federation.domain("b.test"), BOB, "").partial()).isFalse();
+    OpenConversation pad = federation.user(ALICE).open(id);
+    assertThat(pad.document().role(BOB)).isNull();
+
+    var _ = pad.edit(editor -> editor.setParticipant(BOB, Role.EDITOR));
+    federation.await("he is back", () -> copy(node, id).version() == 12);
+    var repeat = write.apply(id, leave);
+    assertSucceeds(federation, repeat);
+    federation.runFor(ofSeconds(3));
+    assertThat(repeat.join()).isEqualTo(first.join());
+    assertThat(pad.document().role(BOB)).isEqualTo(Role.EDITOR);
   }
 
   @Test
-  @ExpectedToFail(value = "a choice needs the document", withExceptions = AssertionError.class)
   void aMemberArchivesAConversationThatIsTooLargeForItsNode() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
     String id = shareTooLarge(federation);
@@ -154,10 +166,12 @@ class SmallHeapsTest {
     Choices archived = new Choices(null, true, null, null);
 
     assertSucceeds(federation, new Attentions(node.domain(), BOB, id).choose(archived));
+
+    assertThat(page(federation.domain("b.test"), BOB, "").conversations())
+        .noneMatch(summary -> !summary.attention().archived());
   }
 
   @Test
-  @ExpectedToFail(value = "a read mark needs the document", withExceptions = AssertionError.class)
   void aMemberMarksReadAConversationThatIsTooLargeForItsNode() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
     String id = shareTooLarge(federation);
@@ -167,6 +181,23 @@ class SmallHeapsTest {
 
     var ledger = requireNonNull(node.domain().services()).ledger();
     assertThat(ReadMarks.version(ledger, BOB, copy(node, id))).isEqualTo(10);
+  }
+
+  @Test
+  void anInboxGetsPastAReplyWhoseParentInAnotherShardIsTooLarge() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    SimulatedDomain follower = federation.domain("b.test");
+    var _ = follower.leader().domain().operator().halve(0);
+    federation.runFor(ofSeconds(5));
+    String parent = create(federation, "large", 9);
+    OpenConversation reply = federation.user(BOB).create("reply", ">", List.of());
+    var _ = reply.edit(editor -> editor.setAttribute(PrivateReplies.PARENT, parent + "#1"));
+    federation.runFor(ofSeconds(5));
+
+    InboxPage page = page(follower, BOB, "");
+
+    assertThat(page.conversations()).map(Summary::id).contains(reply.id(), parent);
+    assertThat(page.partial()).isTrue();
   }
 
   private static String shareTooLarge(Federation federation) {

@@ -185,7 +185,9 @@ class StaleCopiesTest extends CallStory {
     var _ = leader.domain().accounts().disable("alice");
     federation.await(
         "she shows as disabled",
-        () -> People.absent(ledger, PAD, document.absent()).containsKey(ALICE));
+        () ->
+            People.absent(ledger, PAD, document.participants(), document.absent())
+                .containsKey(ALICE));
 
     assertThat(document.isOrphaned()).isTrue();
   }

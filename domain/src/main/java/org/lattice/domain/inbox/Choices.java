@@ -27,14 +27,18 @@ public record Choices(
     return row == null ? ChoicesRow.getDefaultInstance() : Stored.parse(ChoicesRow.parser(), row);
   }
 
-  /** Null if nothing would change. It has no effect if another change gets in first. */
-  public @Nullable Command command(Ledger ledger, String address, Conversation document) {
-    ConversationCopy copy = ledger.conversation(document.id());
+  /**
+   * Null if nothing would change. It has no effect if another change gets in first.
+   *
+   * @param document null if it is too large for this node
+   */
+  public @Nullable Command command(
+      Ledger ledger, String address, ConversationCopy copy, @Nullable Conversation document) {
     ChoicesRow old = stored(ledger.store(), address, copy.id());
     ChoicesRow.Builder next = old.toBuilder();
     if (muted != null) {
       next.setMuted(muted);
-      if (!Attention.isArchived(ledger, document, address, old)) {
+      if (document != null && !Attention.isArchived(ledger, document, address, old)) {
         next.clearArchivedVersion().clearArchivedHash(); // Muting would bring it back.
       }
     }

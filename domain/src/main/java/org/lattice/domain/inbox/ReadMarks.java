@@ -44,10 +44,10 @@ public final class ReadMarks {
     return sure;
   }
 
-  /** Whether a stored version and hash are of the history that led to the document. */
+  /** Whether a stored version and hash are of the history that the document follows. */
   static boolean isOfHistory(Ledger ledger, Conversation document, long version, ByteString hash) {
     ConversationCopy copy = ledger.conversation(document.id());
-    return version <= document.version()
+    return version <= copy.version()
         && (version < ledger.cache().restores().firstAmbiguous(copy)
             || ledger.histories().hashAt(copy, version).equals(hash));
   }

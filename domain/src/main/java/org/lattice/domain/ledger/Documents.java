@@ -108,6 +108,11 @@ public final class Documents {
     return fits;
   }
 
+  /** Whether this node is known to have too little memory to show the conversation. */
+  public boolean isTooLarge(ConversationCopy copy) {
+    return !canLoad(copy) || hasObstacle(copy);
+  }
+
   /** Some of the conversations for which this node has had too little memory since it started. */
   public List<String> tooLarge() {
     return List.copyOf(tooLarge.keySet());
@@ -147,7 +152,11 @@ public final class Documents {
   }
 
   private boolean isNotWorthLoading(ConversationCopy copy) {
-    Obstacle known = copy.document == null ? obstacles.get(copy.id()) : null;
+    return copy.document == null && hasObstacle(copy);
+  }
+
+  private boolean hasObstacle(ConversationCopy copy) {
+    Obstacle known = obstacles.get(copy.id());
     return known != null
         && known.version() <= copy.version
         && histories.hashAt(copy, known.version()).equals(known.hash());

@@ -234,7 +234,14 @@ public final class SignerGate {
             .filter(ledger::holds)
             .map(ledger.cache()::get)
             .filter(ConversationCopy::hosted)
-            .allMatch(copy -> keyring.vouches(signer, ledger.documents().of(copy).keyTimeMillis()));
+            .allMatch(copy -> keyring.vouches(signer, keyTimeMillis(copy)));
+  }
+
+  /** From the history, since a document may have to wait for room. */
+  private long keyTimeMillis(ConversationCopy copy) {
+    return copy.version == 0
+        ? 0
+        : ledger.histories().after(copy, copy.version - 1).entries().getLast().keyTimeMillis();
   }
 
   /** Takes a signer that the keyring has admitted, or a host has vouched for. */

@@ -50,15 +50,31 @@ public final class Attentions {
 
   public CompletableFuture<Void> choose(Choices choices) {
     Long version = choices.version();
-    return check(version == null ? 0 : version).thenCompose(_ -> write(choices));
+    long through = version == null ? 0 : version;
+    return unlessTooLarge(
+        through,
+        check(through).thenCompose(_ -> write(choices)),
+        () -> write((ledger, copy) -> choices.command(ledger, address, copy, null)));
   }
 
   /** An earlier version than before only ends a mark as unread. */
   CompletableFuture<Void> markRead(long version) {
-    return check(version)
+    return unlessTooLarge(version, check(version), () -> completedFuture(version))
         .thenCompose(_ -> write((ledger, copy) -> ReadMarks.raise(ledger, address, copy, version)))
         .thenCompose(
             _ -> write((ledger, _) -> Choices.read(ledger.store(), address, conversation)));
+  }
+
+  /** What the account chooses concerns nobody else, so it is enough that the copy lists it. */
+  private <T> CompletableFuture<T> unlessTooLarge(
+      long version, CompletableFuture<T> call, Supplier<CompletableFuture<T>> without) {
+    return new Reads(domain, address)
+        .unlessTooLarge(
+            conversation,
+            call,
+            (ledger, copy) ->
+                ledger.access().lists(copy, address) && version >= 0 && version <= copy.version(),
+            _ -> without.get());
   }
 
   private CompletableFuture<Long> check(long version) {
@@ -84,7 +100,11 @@ public final class Attentions {
                     document ->
                         attempt(
                             services,
-                            choices.command(services.ledger(), address, document),
+                            choices.command(
+                                services.ledger(),
+                                address,
+                                services.ledger().conversation(conversation),
+                                document),
                             () -> write(choices))));
   }
 

@@ -92,12 +92,12 @@ public final class People {
    * that is stated, as nobody can take over before.
    */
   public static Map<String, Standing> absent(
-      Ledger ledger, String conversation, Map<String, Standing> stated) {
+      Ledger ledger, String conversation, Map<String, Role> roles, Map<String, Standing> stated) {
     Map<String, Standing> absent = new HashMap<>(stated);
     ConversationCopy copy = ledger.conversation(conversation);
     for (String address : copy.locals()) {
       if (ledger.invitations().standing(address) == Standing.DISABLED
-          && ledger.documents().of(copy).role(address) != Role.OWNER) {
+          && roles.get(address) != Role.OWNER) {
         absent.putIfAbsent(address, Standing.DISABLED);
       }
     }
@@ -108,7 +108,8 @@ public final class People {
     Set<String> silent = new HashSet<>();
     links.forEach(home -> silent.addAll(home.getUnreachableList()));
     silent.removeAll(document.authorDomains());
-    Map<String, Standing> absent = absent(services.ledger(), document.id(), document.absent());
+    Map<String, Standing> absent =
+        absent(services.ledger(), document.id(), document.participants(), document.absent());
     return new Roster(
         document.version(),
         document.isOrphaned(),

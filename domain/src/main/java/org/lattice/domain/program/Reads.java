@@ -1,15 +1,18 @@
 package org.lattice.domain.program;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
@@ -113,6 +116,34 @@ public final class Reads {
                           .glance(services.ledger().conversation(conversation));
                       return work.apply(document);
                     }));
+  }
+
+  /**
+   * For a call that shows nothing of the document. If it fails because that is too large for this
+   * node, and the account may be let off it, {@code without} answers instead.
+   */
+  <T> CompletableFuture<T> unlessTooLarge(
+      String conversation,
+      CompletableFuture<T> call,
+      BiPredicate<Ledger, ConversationCopy> mayDoWithout,
+      Function<Services, CompletableFuture<T>> without) {
+    return call.exceptionallyCompose(
+        failure -> {
+          Services services = domain.services();
+          if (!(Absence.cause(failure) instanceof UnavailableException)
+              || services == null
+              || !services.ledger().holds(conversation)) {
+            return failedFuture(failure);
+          }
+          Ledger ledger = services.ledger();
+          ConversationCopy copy = ledger.cache().cached(conversation);
+          return copy != null
+                  && ledger.documents().isTooLarge(copy)
+                  && ledger.access().wasInvited(copy, address)
+                  && mayDoWithout.test(ledger, copy)
+              ? without.apply(services)
+              : failedFuture(failure);
+        });
   }
 
   static boolean admits(Services services, Conversation document, String address) {

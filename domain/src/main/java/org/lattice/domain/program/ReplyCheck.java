@@ -1,6 +1,7 @@
 package org.lattice.domain.program;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +102,13 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
 
   private CompletableFuture<Boolean> here(DomainAccess domain, String address, boolean sure) {
     if (!sure) {
-      return judge(domain, address);
+      // Or an inbox would fail at the reply. The parent's own place makes its page partial.
+      return new Reads(domain, address)
+          .unlessTooLarge(
+              parent,
+              judge(domain, address),
+              (_, _) -> true,
+              _ -> failedFuture(new DeniedException(Refusal.FORBIDDEN, parent + " is too large.")));
     }
     return new Absence(domain, address, parent)
         .confirm(ReplyCheck::isDenial, () -> judge(domain, address))

@@ -20,7 +20,7 @@ import org.lattice.protocol.proto.ClientProto.Submit;
 /** One delta, from being submitted until its caller has an answer. */
 final class Submission implements LocalConnection.Listener {
   /** Long enough for an election. */
-  private static final long GIVE_UP_NANOS = 10 * SECOND;
+  static final long GIVE_UP_NANOS = 10 * SECOND;
 
   private final Loop loop;
   private final LocalConnection connection;

@@ -135,6 +135,19 @@ public final class Write {
   }
 
   public CompletableFuture<Outcome> apply(String conversation, Change change) {
+    return new Reads(domain, caller.address())
+        .unlessTooLarge(
+            conversation,
+            applyToDocument(conversation, change),
+            (_, copy) -> !copy.hosted() && isLeaving(change),
+            services -> new BlindDeparture(services, caller, writer, conversation).start());
+  }
+
+  private boolean isLeaving(Change change) {
+    return new Change.Plain(List.of(new Op.RemoveParticipant(caller.address()))).equals(change);
+  }
+
+  private CompletableFuture<Outcome> applyToDocument(String conversation, Change change) {
     Change asked = unlikeCreation(conversation, change);
     return decide(
         conversation,
@@ -344,8 +357,7 @@ public final class Write {
   /** A dismissal must name an heir if so. It gives the host half of its wait to say. */
   private CompletableFuture<Boolean> learnWhetherLastOwner(String conversation, Change change) {
     String address = caller.address();
-    if (waitMillis == 0
-        || !change.equals(new Change.Plain(List.of(new Op.RemoveParticipant(address))))) {
+    if (waitMillis == 0 || !isLeaving(change)) {
       return completedFuture(false);
     }
     return withDocument(

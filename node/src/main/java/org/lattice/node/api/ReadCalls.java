@@ -97,7 +97,11 @@ final class ReadCalls {
             .call(
                 services ->
                     completedFuture(
-                        People.absent(services.ledger(), snapshot.id(), snapshot.absent())));
+                        People.absent(
+                            services.ledger(),
+                            snapshot.id(),
+                            snapshot.participants(),
+                            snapshot.absent())));
   }
 
   private static Response whole(
