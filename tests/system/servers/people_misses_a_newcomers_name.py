@@ -5,8 +5,6 @@ anyone. She then adds u2, whose name is Kim Jansen. `GET /people?q=jansen` shoul
 conversation as it was up to 5 s ago. It finds nobody for ten minutes, of which this waits 45 s.
 
 --control: she has not looked for anyone before.
-
-Tags: known issue
 """
 
 import time

@@ -6,8 +6,6 @@ which all 25 are called, and asks again while the answer is `partial`.
 Right: an answer that is not `partial` has all 25.
 
 --control: they ask one after another.
-
-Tags: known issue
 """
 
 import time

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.lattice.document.Role;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.admin.AccountLog;
@@ -18,6 +19,8 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Completion;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.platform.Store;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
 
 /** The domains have yet to finish their upgrade from 0.4.0. */
 class FindingPeopleTest {
@@ -122,6 +125,41 @@ class FindingPeopleTest {
       assertThat(find(seekers.get(i % 2).address(), "n" + i).people())
           .containsExactly(new Completion.Person("u" + i + "@b.test", "Kim N" + i));
     }
+  }
+
+  @Test
+  void aNewcomerIsFoundByNameThoughTheOthersNamesAreKnown() {
+    home.call(domain -> domain.operator().finishUpgrade());
+    name("u1@b.test", "Bob Smith");
+    name("u2@b.test", "Kim Jansen");
+    federation.enrol("nameless@b.test");
+    var pad = federation.user(ANN).create("pad", ">", List.of("u1@b.test", "nameless@b.test"));
+    federation.runFor(ofSeconds(6));
+    assertThat(addresses("smith")).containsExactly("u1@b.test");
+
+    pad.edit(edit -> edit.setParticipant("u2@b.test", Role.EDITOR));
+    federation.runFor(ofSeconds(6));
+
+    assertThat(addresses("jansen")).containsExactly("u2@b.test");
+  }
+
+  @Test
+  void anAnswerIsPartialWhileNamesAreOnTheirWay() {
+    home.call(domain -> domain.operator().finishUpgrade());
+    name("u1@b.test", "Bob Smith");
+    var _ = federation.user(ANN).create("pad", ">", List.of("u1@b.test"));
+    var slow =
+        new Impairment(
+            LinkDelays.of(List.of("a.test", "b.test"), (_, _) -> 700),
+            0,
+            new Impairment.Loss(0, 0),
+            0,
+            new Impairment.Reorder(0, 0),
+            Double.POSITIVE_INFINITY);
+    federation.relay().change(faults -> faults.impair(slow));
+    federation.runFor(ofSeconds(30));
+
+    assertThat(addresses("smith")).containsExactly("u1@b.test");
   }
 
   private void name(String address, String name) {

@@ -27,6 +27,7 @@ import org.lattice.platform.LruMap;
  */
 public final class Contacts {
   private static final long FRESH_NANOS = 5 * SECOND;
+  private static final long AGAIN_NANOS = SECOND / 2;
   private static final long WAIT_NANOS = 25 * MILLI;
   private static final int MOST_ACCOUNTS = 128;
   private static final int MOST_LOADING = 8;
@@ -44,7 +45,7 @@ public final class Contacts {
    * An account's contacts, the most recent first.
    *
    * @param names by address. Empty for one of this domain, and for one that is not known.
-   * @param partial they are being learnt anew
+   * @param partial they are being learnt anew, or some name has yet to come
    */
   public record Known(Map<String, String> names, boolean partial) {}
 
@@ -52,6 +53,7 @@ public final class Contacts {
     Map<String, String> names = new LinkedHashMap<>();
     @Nullable CompletableFuture<?> learning;
     long learntNanos;
+    boolean lacksNames;
   }
 
   public Contacts(Loop loop, SharedNames names) {
@@ -64,11 +66,14 @@ public final class Contacts {
       String address, Supplier<CompletableFuture<List<Summary>>> inbox) {
     Circle circle = circles.computeIfAbsent(address, _ -> new Circle());
     if (circle.learning == null
-        || (circle.learning.isDone() && loop.nanos() - circle.learntNanos > FRESH_NANOS)) {
+        || (circle.learning.isDone()
+            && loop.nanos() - circle.learntNanos
+                > (circle.lacksNames ? AGAIN_NANOS : FRESH_NANOS))) {
       if (loading >= MOST_LOADING) {
         return completedFuture(new Known(circle.names, true));
       }
       loading++;
+      circle.lacksNames = false;
       circle.learning =
           completedFuture(inbox)
               .thenCompose(Supplier::get)
@@ -83,7 +88,7 @@ public final class Contacts {
         circle.learning.whenComplete(
             (_, failure) -> {
               timer.cancel();
-              result.complete(new Known(circle.names, failure != null));
+              result.complete(new Known(circle.names, failure != null || circle.lacksNames));
             });
     return result;
   }
@@ -108,22 +113,28 @@ public final class Contacts {
     }
     Iterator<Summary> left = page.stream().filter(one -> toAsk.contains(one.id())).iterator();
     return CompletableFuture.allOf(
-        Stream.generate(() -> askInTurn(left, now))
+        Stream.generate(() -> askInTurn(left, circle))
             .limit(ASKED_AT_ONCE)
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> askInTurn(Iterator<Summary> left, Map<String, String> known) {
+  private CompletableFuture<Void> askInTurn(Iterator<Summary> left, Circle circle) {
     if (!left.hasNext()) {
       return completedFuture(null);
     }
     Summary summary = left.next();
+    String id = summary.id();
+    Set<String> present =
+        Sets.difference(summary.participants().keySet(), summary.absent().keySet());
     return names
-        .foreign(summary.id(), true)
+        .told(id, true)
+        .thenCompose(
+            old -> names.lacksAny(id, old, present) ? names.told(id, false) : completedFuture(old))
         .thenCompose(
             told -> {
-              Maps.filterKeys(told, summary.participants()::containsKey).forEach(known::replace);
-              return askInTurn(left, known);
+              Maps.filterKeys(told.getNamesMap(), present::contains).forEach(circle.names::replace);
+              circle.lacksNames |= names.lacksAny(id, told, present);
+              return askInTurn(left, circle);
             });
   }
 }

@@ -1,5 +1,6 @@
 package org.lattice.domain.people;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
@@ -7,6 +8,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -14,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.link.PacedSender;
@@ -64,11 +68,16 @@ final class NameExchange {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_KEPT_NAMES)
-          .<String, Learnt>weigher((_, one) -> 1 + one.names().size())
+          .<String, Learnt>weigher(
+              (_, one) ->
+                  1
+                      + one.known().getNamesCount()
+                      + one.known().getUnnamedCount()
+                      + one.known().getUntoldCount())
           .build();
 
-  /** Of one conversation's people in other domains, by address. */
-  private record Learnt(Map<String, String> names, int domainsAsked, long nanos) {}
+  /** Of one conversation's people in other domains. */
+  private record Learnt(KnownNames known, int domainsAsked, long nanos) {}
 
   /** {@code own} tells what this domain's store says of a conversation. */
   NameExchange(
@@ -83,16 +92,16 @@ final class NameExchange {
   }
 
   /** The names of a conversation's people in other domains. */
-  CompletableFuture<Map<String, String>> foreign(String conversation, boolean mayBeOld) {
+  CompletableFuture<KnownNames> foreign(String conversation, boolean mayBeOld) {
     Learnt last = learnt.getIfPresent(conversation);
     if (last != null) {
-      long fresh = FRESH_NANOS_EACH * (2L + last.domainsAsked() + last.names().size());
-      if (loop.nanos() - last.nanos()
-          < (mayBeOld && !last.names().isEmpty() ? STALE_NANOS : fresh)) {
-        return completedFuture(last.names());
+      int names = last.known().getNamesCount();
+      long fresh = FRESH_NANOS_EACH * (2L + last.domainsAsked() + names);
+      if (loop.nanos() - last.nanos() < (mayBeOld && names > 0 ? STALE_NANOS : fresh)) {
+        return completedFuture(last.known());
       }
     }
-    Map<String, String> before = last == null ? Map.of() : last.names();
+    KnownNames before = last == null ? KnownNames.getDefaultInstance() : last.known();
     Inquiry inquiry = underWay.get(conversation);
     if (inquiry == null && underWay.size() < MOST_UNDER_WAY) {
       inquiry = new Inquiry(conversation, before);
@@ -106,7 +115,7 @@ final class NameExchange {
     for (DisplayNames told : packet.getDisplayNamesList()) {
       Inquiry inquiry = underWay.get(told.getConversation());
       if (inquiry != null) {
-        inquiry.heard(peer.peer(), told.getNamesMap());
+        inquiry.heard(peer.peer(), told);
       }
     }
     for (String conversation : Iterables.limit(packet.getNameRequestsList(), MOST_OWED_TO_ONE)) {
@@ -117,32 +126,45 @@ final class NameExchange {
   }
 
   /** Empty for a peer that has no right to it, as for a conversation that does not exist. */
-  private CompletableFuture<Map<String, String>> answer(String peer, String conversation) {
+  private CompletableFuture<KnownNames> answer(String peer, String conversation) {
     return own.apply(conversation)
         .thenCompose(
             known -> {
               if (!known.getDomainsList().contains(peer)) {
-                return completedFuture(Map.of());
+                return completedFuture(KnownNames.getDefaultInstance());
               }
               if (!Names.isHostedBy(conversation, domain)) {
-                return completedFuture(known.getNamesMap());
+                return completedFuture(known);
               }
               return foreign(conversation, false)
                   .thenApply(
                       others -> {
-                        Map<String, String> all = new TreeMap<>(others);
+                        Map<String, String> all = everyone(others);
                         all.keySet().removeIf(address -> Names.isAt(address, peer));
-                        all.putAll(known.getNamesMap());
-                        return all;
+                        return known(all, others.getUntoldList()).mergeFrom(known).build();
                       });
             });
+  }
+
+  /** By address, with an empty name for one who has none. */
+  static Map<String, String> everyone(KnownNames known) {
+    Map<String, String> all = new TreeMap<>(known.getNamesMap());
+    known.getUnnamedList().forEach(address -> all.putIfAbsent(address, ""));
+    return all;
+  }
+
+  private static KnownNames.Builder known(Map<String, String> everyone, Iterable<String> untold) {
+    return KnownNames.newBuilder()
+        .putAllNames(Maps.filterValues(everyone, name -> !name.isEmpty()))
+        .addAllUnnamed(Maps.filterValues(everyone, String::isEmpty).keySet())
+        .addAllUntold(untold);
   }
 
   /** A peer's requests. Any may go unanswered. */
   private final class Asker implements PacedSender.Source {
     private final Allowance requests =
         new Allowance(REQUESTS_A_SECOND, MOST_OWED_TO_ONE, loop.nanos());
-    private final Map<String, Map<String, String>> owed = new LruMap<>(MOST_OWED_TO_ONE);
+    private final Map<String, KnownNames> owed = new LruMap<>(MOST_OWED_TO_ONE);
     private PeerChannel channel;
 
     Asker(PeerChannel channel) {
@@ -166,11 +188,15 @@ final class NameExchange {
     public boolean sendNext(int bytes) {
       if (!owed.isEmpty()) {
         String conversation = owed.keySet().iterator().next();
+        KnownNames known = requireNonNull(owed.remove(conversation));
         Packet.Builder packet = Packet.newBuilder();
         packet
             .addDisplayNamesBuilder()
             .setConversation(conversation)
-            .putAllNames(owed.remove(conversation));
+            .putAllNames(known.getNamesMap())
+            .setListsAll(true)
+            .addAllUnnamed(known.getUnnamedList())
+            .addAllUntold(known.getUntoldList());
         channel.sendPaced(packet, Traffic.BULK, true);
       }
       return !owed.isEmpty();
@@ -183,6 +209,9 @@ final class NameExchange {
     private final LinkedHashSet<String> waiting = new LinkedHashSet<>();
     private final Alarm next = new Alarm(loop, this::send);
     private final String peer;
+
+    /** If so, its silence is only lateness. */
+    private boolean hasAnswered;
 
     Questions(String peer) {
       this.peer = peer;
@@ -211,34 +240,41 @@ final class NameExchange {
 
   /** A domain that does not answer in time keeps the names that it gave before. */
   private final class Inquiry {
-    private final CompletableFuture<Map<String, String>> result = new CompletableFuture<>();
+    private final CompletableFuture<KnownNames> result = new CompletableFuture<>();
     private final Alarm patience = new Alarm(loop, this::settle);
     private final Alarm end = new Alarm(loop, this::end);
     private final Set<String> awaited = new HashSet<>();
+    private final Set<String> untold = new TreeSet<>();
     private final String conversation;
     private final boolean hosted;
     private final Map<String, String> names;
     private int asked;
 
-    Inquiry(String conversation, Map<String, String> before) {
+    Inquiry(String conversation, KnownNames before) {
       this.conversation = conversation;
       this.hosted = Names.isHostedBy(conversation, domain);
-      this.names = new HashMap<>(before);
+      this.names = everyone(before);
     }
 
     void begin() {
       patience.after((hosted ? 1 : 2) * HOSTS_WAIT_NANOS);
       // Over a slow link, a late answer serves whoever asks next.
       end.after(10 * HOSTS_WAIT_NANOS);
-      var _ = own.apply(conversation).thenAccept(known -> ask(known.getDomainsList()));
+      var _ = own.apply(conversation).thenAccept(this::ask);
     }
 
-    private void ask(List<String> domains) {
+    private void ask(KnownNames ours) {
+      List<String> domains = ours.getDomainsList();
+      if (!hosted && (domains.isEmpty() || ours.getUntoldCount() > 0)) {
+        untold.add(Names.hostOf(conversation)); // Our copy may list people that the host does not.
+      }
       for (String other : domains) {
         PeerChannel peer = channels.apply(other);
         if (peer != null && peer.isConnected()) {
           unasked.computeIfAbsent(other, Questions::new).add(conversation);
           awaited.add(other);
+        } else {
+          untold.add(other);
         }
       }
       asked = domains.size();
@@ -252,26 +288,39 @@ final class NameExchange {
     }
 
     /** A member speaks only for its own people, and a host for all but ours. */
-    void heard(String peer, Map<String, String> told) {
+    void heard(String peer, DisplayNames told) {
       if (!awaited.remove(peer)) {
         return;
       }
       Predicate<String> isIts =
           address -> hosted ? Names.isAt(address, peer) : !Names.isAt(address, domain);
       names.keySet().removeIf(isIts);
-      told.entrySet().stream()
-          .limit(hosted ? Math.max(1, MOST_NAMES / asked) : 2L * MOST_NAMES)
+      unasked.computeIfAbsent(peer, Questions::new).hasAnswered = true;
+      int most = hosted ? Math.max(1, MOST_NAMES / asked) : 2 * MOST_NAMES;
+      Stream.concat(
+              told.getNamesMap().entrySet().stream(),
+              told.getUnnamedList().stream().map(address -> Map.entry(address, "")))
+          .limit(most)
           .filter(one -> Names.isAddress(one.getKey()) && isIts.test(one.getKey()))
-          .filter(one -> one.getValue().length() <= 2 * PersonNames.LONGEST)
-          .forEach(one -> names.put(one.getKey(), PersonNames.shown(one.getValue())));
-      names.values().removeIf(String::isEmpty);
+          .forEach(one -> names.put(one.getKey(), shown(one.getValue())));
+      if (!told.getListsAll() || told.getNamesCount() + told.getUnnamedCount() > most) {
+        untold.add(peer);
+      }
+      told.getUntoldList().stream()
+          .limit(MOST_NAMES)
+          .filter(other -> hosted ? other.equals(peer) : Names.isDomain(other))
+          .forEach(untold::add);
       if (awaited.isEmpty()) {
         end();
       }
     }
 
+    private static String shown(String name) {
+      return name.length() <= 2 * PersonNames.LONGEST ? PersonNames.shown(name) : "";
+    }
+
     private void settle() {
-      Map<String, String> all = Map.copyOf(names);
+      KnownNames all = known(names, untold).build();
       learnt.put(conversation, new Learnt(all, asked, loop.nanos()));
       result.complete(all);
     }
@@ -280,6 +329,9 @@ final class NameExchange {
       patience.cancel();
       end.cancel();
       underWay.remove(conversation, this);
+      awaited.stream()
+          .filter(peer -> !requireNonNull(unasked.get(peer)).hasAnswered)
+          .forEach(untold::add);
       settle();
     }
   }

@@ -3,7 +3,10 @@ package org.lattice.domain.people;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Sets;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -27,6 +30,7 @@ import org.lattice.platform.Loop;
 /** Any shard's way to the names of a conversation's people in other domains. */
 public final class SharedNames {
   private static final long PATIENCE_NANOS = 3 * SECOND;
+  private static final int FORMAT_WITH_UNNAMED = 5;
   private static final Method<NamesQuestion, KnownNames> OWN = method(Kind.OWN_NAMES);
   private static final Method<NamesQuestion, KnownNames> FOREIGN = method(Kind.FOREIGN_NAMES);
 
@@ -52,9 +56,7 @@ public final class SharedNames {
                 var _ =
                     term.exchange()
                         .foreign(question.getConversation(), question.getMayBeOld())
-                        .thenAccept(
-                            names ->
-                                answers.accept(KnownNames.newBuilder().putAllNames(names).build()));
+                        .thenAccept(answers);
               }
             });
   }
@@ -87,15 +89,29 @@ public final class SharedNames {
 
   /** By address. Nothing depends on a name, so one that cannot be learnt now is left out. */
   public CompletableFuture<Map<String, String>> foreign(String conversation, boolean mayBeOld) {
+    return told(conversation, mayBeOld).thenApply(KnownNames::getNamesMap);
+  }
+
+  /** Whether asking again may yet bring the name of one of these participants. */
+  boolean lacksAny(String conversation, KnownNames told, Set<String> addresses) {
+    List<String> untold = told.getUntoldList();
+    return ledger.format() >= FORMAT_WITH_UNNAMED
+        && !untold.contains(Names.hostOf(conversation))
+        && Sets.difference(addresses, NameExchange.everyone(told).keySet()).stream()
+            .map(Names::domainOf)
+            .anyMatch(home -> !home.equals(ledger.domain()) && !untold.contains(home));
+  }
+
+  CompletableFuture<KnownNames> told(String conversation, boolean mayBeOld) {
     if (ledger.format() < AccountRows.FORMAT_WITH_PEOPLE) {
-      return completedFuture(Map.of());
+      return completedFuture(KnownNames.getDefaultInstance());
     }
     var question =
         NamesQuestion.newBuilder().setConversation(conversation).setMayBeOld(mayBeOld).build();
     return (ledger.shard() == ShardMap.ROOT
             ? askLeader(question)
             : gathering.askRoot(FOREIGN, question))
-        .handle((known, failure) -> failure == null ? known.getNamesMap() : Map.of());
+        .exceptionally(_ -> KnownNames.getDefaultInstance());
   }
 
   /** The names of those among a conversation's people who are of this domain. */
@@ -130,6 +146,13 @@ public final class SharedNames {
     ConversationCopy copy = ledger.conversation(conversation);
     KnownNames.Builder known =
         KnownNames.newBuilder().putAllNames(local(conversation, copy.locals().stream()));
+    copy.locals().stream()
+        .limit(NameExchange.MOST_NAMES)
+        .filter(address -> !known.containsNames(address))
+        .forEach(known::addUnnamed);
+    if (copy.stop() != null || copy.locals().size() > NameExchange.MOST_NAMES) {
+      known.addUntold(ledger.domain());
+    }
     if (copy.hosted()) {
       copy.members()
           .forEach(

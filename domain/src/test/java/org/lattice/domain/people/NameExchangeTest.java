@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.link.PeerChannel;
@@ -47,7 +48,7 @@ class NameExchangeTest {
 
   @Test
   void aMemberNamesOnlyItsOwnPeopleAndAStrangerNobody() {
-    var names = exchange.foreign(HOSTED, false);
+    var names = names(HOSTED);
 
     tell("stranger.test", HOSTED, Map.of("eve@stranger.test", "Eve"));
     tell("c.test", HOSTED, Map.of("cat@c.test", "Cat", "cy@c.test", "x".repeat(1000)));
@@ -58,14 +59,18 @@ class NameExchangeTest {
 
   @Test
   void aHostNamesAllButOursAndItsLateAnswerServesTheNextAsker() {
-    var names = exchange.foreign(FOLLOWED, false);
+    var names = names(FOLLOWED);
     scheduler.runFor(Duration.ofSeconds(3));
     assertThat(names).isCompletedWithValue(Map.of());
 
     tell("b.test", FOLLOWED, Map.of("cat@c.test", "Cat", "ann@a.test", "False"));
 
-    assertThat(exchange.foreign(FOLLOWED, false)).isCompletedWithValue(Map.of("cat@c.test", "Cat"));
+    assertThat(names(FOLLOWED)).isCompletedWithValue(Map.of("cat@c.test", "Cat"));
     assertThat(out("b.test").getNameRequestsList()).containsExactly(FOLLOWED);
+  }
+
+  private CompletableFuture<Map<String, String>> names(String conversation) {
+    return exchange.foreign(conversation, false).thenApply(KnownNames::getNamesMap);
   }
 
   private Map<String, String> ask(String peer, String conversation) {
