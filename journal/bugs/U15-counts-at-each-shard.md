@@ -8,7 +8,7 @@
 
 **Test.** `FileLimitsTest.aSplitNeitherMultipliesAQuotaNorCountsAFileTwice`.
 
-**Cost.** In a split domain each file waits for one round trip between shards, or for 1 s while one is down. That shard's last answer then counts. Files that arrive at several shards at once can pass the quota together, and what other shards stored before format 5 is not added.
+**Cost.** In a split domain each file waits for one round trip between shards, or for 1 s while one is down. That shard's last answer then counts. Files that arrive at once are [99.6](99.6-uploads-at-once-passed-a-quota.md). What other shards stored before format 5 is not added.
 
 ## The count of invitations stays as it is
 

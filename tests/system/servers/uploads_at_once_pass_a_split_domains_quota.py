@@ -6,8 +6,6 @@ conversations at once.
 Right: at most one is taken. Wrong: one for each shard is.
 
 --control: the domain is not split.
-
-Tags: known issue
 """
 
 import os

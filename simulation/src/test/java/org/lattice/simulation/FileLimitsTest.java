@@ -2,6 +2,7 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,16 +13,20 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.setup.FileQuotas;
+import org.lattice.platform.Store;
 
 class FileLimitsTest {
   private static final String ALICE = "alice@a.test";
@@ -56,12 +61,7 @@ class FileLimitsTest {
   @Test
   void aSplitNeitherMultipliesAQuotaNorCountsAFileTwice() {
     var _ = pad.share(ALICE, noise(600_000));
-    SimulatedDomain domain = federation.domain("a.test");
-    var _ = domain.call(root -> root.operator().halve(0));
-    federation.runFor(ofSeconds(10));
-    var _ = federation.user(BOB).create("other", ">", List.of(ALICE));
-    federation.runFor(ofSeconds(10));
-    Sharing other = new Sharing(federation, "b.test/other");
+    Sharing other = inAnotherShard();
 
     var _ = other.share(ALICE, noise(600_001));
     var _ = pad.share(ALICE, noise(600_002));
@@ -70,6 +70,45 @@ class FileLimitsTest {
       assertThatThrownBy(() -> each.share(ALICE, noise(600_003)))
           .hasMessageContaining("quota of 2 MiB");
     }
+  }
+
+  @Test
+  void uploadsAtTwoShardsAtOnceFillAQuotaAndNoMore() {
+    Sharing other = inAnotherShard();
+
+    var uploads =
+        IntStream.range(0, 6)
+            .mapToObj(n -> (n % 2 == 0 ? pad : other).begin(ALICE, noise(600_000 + n)))
+            .toList();
+    federation.await("all have ended", () -> uploads.stream().allMatch(Future::isDone));
+
+    assertThat(uploads)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .hasSize(3)
+        .allSatisfy(one -> assertThat(one.exceptionNow()).hasMessageContaining("quota of 2 MiB"));
+  }
+
+  @Test
+  void whatADeadNodeClaimedOfAQuotaIsGivenBack() {
+    Sharing other = inAnotherShard();
+    SimulatedNode node = pad.nodeOf(ALICE);
+    Store store = requireNonNull(node.domainOf(pad.conversation()).services()).ledger().store();
+    var _ = pad.begin(ALICE, noise(1_500_000));
+    federation.await("it has claimed", () -> !Stored.names(store, Keys.FILE_CLAIM.of()).isEmpty());
+
+    node.kill();
+    node.restart();
+    federation.runFor(ofSeconds(40));
+
+    assertThat(other.upload(ALICE, noise(1_500_001))).isEqualTo(Sharing.digestOf(noise(1_500_001)));
+  }
+
+  private Sharing inAnotherShard() {
+    var _ = federation.domain("a.test").call(root -> root.operator().halve(0));
+    federation.runFor(ofSeconds(10));
+    var _ = federation.user(BOB).create("other", ">", List.of(ALICE));
+    federation.runFor(ofSeconds(10));
+    return new Sharing(federation, "b.test/other");
   }
 
   @Test

@@ -91,7 +91,7 @@ final class FileStore implements Leadership.Listener {
   /** Fails with {@link NoRoomException} unless an account or a peer may add such files. */
   CompletableFuture<Void> checkRoom(String payer, long... sizes) {
     return elsewhere
-        .ask(payer)
+        .ask(payer, false)
         .thenCompose(_ -> aside(() -> disk.room().spareBytes()))
         .thenAccept(
             spareBytes -> {
@@ -122,9 +122,9 @@ final class FileStore implements Leadership.Listener {
     if (payer.equals(PAID) || sizes.length == 0) {
       return List.of(before);
     }
-    long used = before.hasValue() ? Longs.fromByteArray(before.getValue().toByteArray()) : 0;
-    long after = used + LongStream.of(sizes).map(size -> Math.max(size, LEAST_COUNTED_BYTES)).sum();
-    long quota = Names.isAddress(payer) ? quotas.accountBytes() : quotas.peerBytes();
+    long used = used(payer);
+    long after = used + counted(sizes);
+    long quota = quota(payer);
     if (after + elsewhere.of(payer) > quota) {
       throw new NoRoomException(
           "This server has a quota of %d MiB for files from %s, and %d MiB are used."
@@ -132,6 +132,34 @@ final class FileStore implements Leadership.Listener {
     }
     Row count = before.toBuilder().setValue(Stored.wrap(Longs.toByteArray(after))).build();
     return Stream.concat(Stream.of(count), elsewhere.adding(payer, after - used)).toList();
+  }
+
+  static long counted(long... sizes) {
+    return LongStream.of(sizes).map(size -> Math.max(size, LEAST_COUNTED_BYTES)).sum();
+  }
+
+  boolean sharesQuota(String payer) {
+    return elsewhere.isShared(payer);
+  }
+
+  /** Whether the quota has room for all that is stored and claimed, in every shard. */
+  CompletableFuture<Boolean> claimsFit(String payer) {
+    return elsewhere
+        .ask(payer, true)
+        .thenApply(taken -> taken + used(payer) + Charge.claimed(store, payer) <= quota(payer));
+  }
+
+  private long used(String payer) {
+    byte[] count = store.get(Keys.FILE_USE.of(payer));
+    return count == null ? 0 : Longs.fromByteArray(count);
+  }
+
+  private long quota(String payer) {
+    return Names.isAddress(payer) ? quotas.accountBytes() : quotas.peerBytes();
+  }
+
+  boolean isStored(Row row) {
+    return asStored(row.getKey().toByteArray()).equals(row);
   }
 
   Row asStored(byte[] key) {

@@ -188,17 +188,19 @@ public final class ShardFiles {
     String successor = bequest.successor();
     List<Row> rows = new ArrayList<>();
     List<Row> expected = new ArrayList<>();
-    rows.addAll(files.charge(bequest.author(), sizes(bequest, names.keySet().stream())));
-    expected.add(files.asStored(Keys.FILE_USE.of(bequest.author())));
     names.forEach(
         (digest, name) -> {
           String payer = bequest.sizes().containsKey(digest) ? FileStore.PAID : bequest.author();
           var due = DueRow.newBuilder().setName(name).setAuthor(payer).setOrigin(bequest.origin());
           rows.add(Stored.put(Keys.FILE_DUE.of(successor, digest), due.build().toByteString()));
           expected.add(Stored.delete(Keys.FILE.of(successor, digest)));
+          expected.add(files.asStored(Keys.FILE_DUE.of(successor, digest)));
         });
-    return files
-        .write(successor, rows, expected)
+    long[] sizes = sizes(bequest, names.keySet().stream());
+    Charge charge = new Charge(parts.loop(), files, successor, bequest.author(), sizes);
+    return parts
+        .calls()
+        .follow(charge.write(rows, expected))
         .thenCompose(
             current ->
                 current ? completedFuture(true) : bequeath(bequest, named).thenApply(_ -> true));
@@ -284,7 +286,7 @@ public final class ShardFiles {
       leader.passFilesTo(this::receive);
       ledger.listen(fetches);
       fetches.start();
-      new Leftovers(scope, ledger.store(), files).sweep();
+      new Leftovers(scope, ledger.store(), files).start();
       new Stocktaking(scope, parts, files, fetches::sweepSoon).start();
     }
 

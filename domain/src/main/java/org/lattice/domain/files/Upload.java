@@ -151,11 +151,9 @@ public final class Upload {
     rows.add(Stored.put(endedKey(), ByteString.EMPTY));
     rows.add(Stored.delete(Keys.FILE_DUE.of(terms.conversation(), digest)));
     rows.add(progress(0));
-    rows.addAll(files.charge(terms.payer(), kept.size()));
-    List<Row> expected =
-        List.of(
-            progress(written), Stored.delete(key), files.asStored(Keys.FILE_USE.of(terms.payer())));
-    then(files.write(terms.conversation(), rows, expected), _ -> finish(digest));
+    List<Row> expected = List.of(progress(written), Stored.delete(key));
+    Charge charge = new Charge(loop, files, terms.conversation(), terms.payer(), kept.size());
+    then(charge.write(rows, expected), _ -> finish(digest));
   }
 
   private byte[] endedKey() {
@@ -163,7 +161,7 @@ public final class Upload {
   }
 
   private void requireStored(Row row) {
-    if (!files.asStored(row.getKey().toByteArray()).equals(row)) {
+    if (!files.isStored(row)) {
       throw new UnavailableException("the upload stood still for too long");
     }
   }

@@ -50,8 +50,15 @@ final class UseElsewhere {
             ADDED,
             serving,
             use ->
-                completedFuture(
-                    use.toBuilder().setBytes(addedBy(ledger.shard(), use.getPayer())).build()));
+                use.getLatest() ? parts.calls().read(() -> told(use)) : completedFuture(told(use)));
+  }
+
+  private FileUse told(FileUse question) {
+    String payer = question.getPayer();
+    return question.toBuilder()
+        .setBytes(addedBy(ledger.shard(), payer))
+        .setClaimed(Charge.claimed(ledger.store(), payer))
+        .build();
   }
 
   /** As of the last {@link #ask}. */
@@ -59,31 +66,43 @@ final class UseElsewhere {
     return heard.getOrDefault(payer, Map.of()).values().stream().mapToLong(Long::longValue).sum();
   }
 
-  CompletableFuture<Void> ask(String payer) {
-    if (parts.gathering().isAlone()
-        || ledger.format() < FIRST_FORMAT
-        || payer.equals(FileStore.PAID)) {
-      return completedFuture(null);
+  /** Whether other shards count against the same quota. */
+  boolean isShared(String payer) {
+    return !parts.gathering().isAlone()
+        && ledger.format() >= FIRST_FORMAT
+        && !payer.equals(FileStore.PAID);
+  }
+
+  /**
+   * Gives what they have stored and claimed together, as of their {@code latest} commits or not.
+   */
+  CompletableFuture<Long> ask(String payer, boolean latest) {
+    if (!isShared(payer)) {
+      return completedFuture(0L);
     }
+    Map<Integer, Long> taken = new HashMap<>(heard.getOrDefault(payer, Map.of()));
+    FileUse question = FileUse.newBuilder().setPayer(payer).setLatest(latest).build();
     CompletableFuture<Void> done = parts.calls().start();
     parts.loop().schedule(PATIENCE_NANOS, () -> done.complete(null));
     var answers =
         parts.gathering().shards().stream()
             .filter(shard -> shard.number() != ledger.shard())
-            .map(shard -> ask(shard, payer))
+            .map(shard -> ask(shard, question).thenAccept(sum -> taken.put(shard.number(), sum)))
             .toArray(CompletableFuture<?>[]::new);
     var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> done.complete(null));
-    return done;
+    return done.thenApply(_ -> taken.values().stream().mapToLong(Long::longValue).sum());
   }
 
-  private CompletableFuture<Void> ask(ShardMap.Shard shard, String payer) {
+  private CompletableFuture<Long> ask(ShardMap.Shard shard, FileUse question) {
+    String payer = question.getPayer();
     return parts
         .gathering()
-        .ask(shard, ADDED, FileUse.newBuilder().setPayer(payer).build())
-        .thenAccept(
+        .ask(shard, ADDED, question)
+        .thenApply(
             use -> {
               long unknown = Math.max(0, use.getBytes() - addedBy(shard.number(), payer));
               heard.computeIfAbsent(payer, _ -> new HashMap<>()).put(shard.number(), unknown);
+              return unknown + use.getClaimed();
             });
   }
 

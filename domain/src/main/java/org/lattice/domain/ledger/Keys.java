@@ -113,6 +113,8 @@ public enum Keys {
    * shard: the part that that one added.
    */
   FILE_USE('_', Owner.EACH),
+  /** Address or other domain, conversation, a number: the bytes of quota that are being claimed. */
+  FILE_CLAIM('.', Owner.CONVERSATION_AFTER_NAME),
   /** No parts: the last conversation whose history was read for files, or nothing once all were. */
   FILE_STOCKTAKING(';', Owner.EACH),
   /** No parts: PushKey. */
