@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,7 @@ class HeldOrderTest extends CallStory {
   void theOrderOutlastsARestartOfEveryNode() {
     federation.linkDown(A);
     holdWrites();
-    federation.runFor(ofSeconds(120));
+    federation.runFor(ofMinutes(2));
     federation.domain(B).nodes().forEach(SimulatedNode::kill);
     federation.domain(B).nodes().forEach(SimulatedNode::restart);
     federation.runFor(ofSeconds(10));
