@@ -23,5 +23,4 @@ A lock around loads lost: it would stop other shards' loops, and free nothing.
 **Cost.** Large documents that do not fit together take turns, and a shard's log can wait for another's save. Opening one with over a sixteenth of the heap in attributes encodes them again, on the loop.
 A keystroke has one more look-up before its entry is applied, and reads the clock if its document is large and nobody has it open.
 
-**Left.** A recovery's retreat cannot wait, and its second document is not counted.
-The index's one thread and a backup each hold one stored document outside the count. Scans beside very large rows are slow, and an inbox of four such conversations took over 10 s on a busy machine.
+**Left.** The index's one thread and a backup each hold one stored document outside the count. Scans beside very large rows are slow, and an inbox of four such conversations took over 10 s on a busy machine.

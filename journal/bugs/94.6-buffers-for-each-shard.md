@@ -10,4 +10,4 @@
 
 **Cost.** A node that leads many homes, or has little memory, grants smaller windows, so a long backfill may be slower. Not timed.
 
-**Left.** A log's cache and its queues to a sibling that is behind are still each shard's own, as are a connection's unacknowledged packets.
+**Left.** A connection's unacknowledged packets are still its own. [The logs](logs-of-many-shards.md) came later.

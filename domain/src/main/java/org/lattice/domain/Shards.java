@@ -50,6 +50,7 @@ import org.lattice.replication.Replica;
 import org.lattice.replication.ReplicaSettings;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.replication.scope.Heritage;
+import org.lattice.replication.scope.LogMemory;
 import org.lattice.trust.Keyring;
 
 /**
@@ -96,7 +97,8 @@ public final class Shards {
       Keyring keyring,
       Machine machine) {
     this.settings = settings;
-    this.replicaSettings = replicaSettings;
+    LogMemory logs = new LogMemory(settings.budget().buffer(LogMemory.USUAL_BYTES));
+    this.replicaSettings = seat -> replicaSettings.apply(seat).sharing(logs);
     this.keyring = keyring;
     this.machine = machine;
     Machine.Equipment root = machine.equip(ShardMap.ROOT);

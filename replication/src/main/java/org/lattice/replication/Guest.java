@@ -62,7 +62,7 @@ public final class Guest {
   /** The settings' own node is ignored. */
   public Guest(ReplicaSettings settings, Loop loop, Siblings seats, Storage storage) {
     this.settings = settings;
-    world = new Scope.World(ADDRESS, settings.nodeCount(), loop, seats, storage);
+    world = new Scope.World(ADDRESS, settings.nodeCount(), loop, seats, storage, settings.memory());
     opening = new Opening(storage);
     scope = new Scope(world, this::recover);
   }

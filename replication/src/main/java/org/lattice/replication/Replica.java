@@ -99,9 +99,16 @@ public final class Replica implements ReplicatedLog {
     int node = settings.node();
     world =
         heritage == null
-            ? new Scope.World(node, settings.nodeCount(), loop, siblings, storage)
+            ? new Scope.World(
+                node, settings.nodeCount(), loop, siblings, storage, settings.memory())
             : new Scope.World(
-                node, settings.nodeCount(), loop, siblings, storage, heritage.lives());
+                node,
+                settings.nodeCount(),
+                loop,
+                siblings,
+                storage,
+                settings.memory(),
+                heritage.lives());
     opening = new Opening(storage);
     scope = new Scope(world, this::recover);
   }

@@ -2,6 +2,8 @@ package org.lattice.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.lattice.replication.scope.LogMemory;
+
 /**
  * A node's place in its domain, and how much log it keeps.
  *
@@ -13,6 +15,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param absenceBytes how much log is kept for a node that is away; past that it is rebuilt
  * @param sliceBytes how much of a store one message carries in a rebuild
  * @param quiet whether changes of leader go unlogged
+ * @param memory which the node's logs share
  */
 public record ReplicaSettings(
     int node,
@@ -21,10 +24,29 @@ public record ReplicaSettings(
     long flushBytes,
     long absenceBytes,
     int sliceBytes,
-    boolean quiet) {
+    boolean quiet,
+    LogMemory memory) {
   public ReplicaSettings {
     checkArgument(nodeCount == 1 || nodeCount == 3, "a domain has 1 or 3 nodes, not %s", nodeCount);
     checkArgument(node >= 0 && node < nodeCount, "there is no node %s of %s", node, nodeCount);
+  }
+
+  /** For a log that has a node to itself. */
+  public ReplicaSettings(
+      int node,
+      int nodeCount,
+      int segmentBytes,
+      long flushBytes,
+      long absenceBytes,
+      int sliceBytes,
+      boolean quiet) {
+    LogMemory memory = new LogMemory(LogMemory.USUAL_BYTES);
+    this(node, nodeCount, segmentBytes, flushBytes, absenceBytes, sliceBytes, quiet, memory);
+  }
+
+  public ReplicaSettings sharing(LogMemory shared) {
+    return new ReplicaSettings(
+        node, nodeCount, segmentBytes, flushBytes, absenceBytes, sliceBytes, quiet, shared);
   }
 
   public static ReplicaSettings of(int node, int nodeCount) {

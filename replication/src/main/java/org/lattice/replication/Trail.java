@@ -32,8 +32,6 @@ final class Trail {
   /** A guest has been ready for so long before it takes time off to renew its store. */
   private static final long CHANCE_NANOS = SECONDS.toNanos(30);
 
-  private static final long MOST_UNWRITTEN_BYTES = 8 << 20;
-
   private record Word(int seat, Tail tail, long nanos) {}
 
   /** What was committed at some time. */
@@ -166,9 +164,7 @@ final class Trail {
       if (readyPolls * POLL_NANOS > CHANCE_NANOS
           && log.bytesBetween(settled, tail.getSettledIndex()) > mostReplayBytes) {
         copyFrom(best, "its start would take long");
-      } else if (asked == null
-          && tail.getCommitIndex() > held
-          && log.bytesBetween(log.durable(), log.last()) < MOST_UNWRITTEN_BYTES) {
+      } else if (asked == null && tail.getCommitIndex() > held && !log.isFull()) {
         ask(best.seat, true);
         asked = new Asked(best.seat, requests);
       }

@@ -32,7 +32,7 @@ final class Mover {
     process = domain.scheduler.newProcess("guest");
     guest =
         new Guest(
-            ReplicaSettings.small(0, 3),
+            domain.settings.apply(ReplicaSettings.small(0, 3)),
             process,
             domain.routes.attach(Guest.ADDRESS, process),
             disk.mount(process));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.Storage;
@@ -30,6 +31,7 @@ final class SimulatedDomain {
   final Scheduler scheduler;
   final SimulatedNetwork network;
   final Routes routes;
+  final UnaryOperator<ReplicaSettings> settings;
   final History history = new History();
   final List<SimulatedStorage> disks = new ArrayList<>();
   final List<Node> nodes = new ArrayList<>();
@@ -38,6 +40,11 @@ final class SimulatedDomain {
   private boolean expectsGuest;
 
   SimulatedDomain(long seed, int nodeCount) {
+    this(seed, nodeCount, UnaryOperator.identity());
+  }
+
+  SimulatedDomain(long seed, int nodeCount, UnaryOperator<ReplicaSettings> settings) {
+    this.settings = settings;
     scheduler = new Scheduler(seed);
     network = new SimulatedNetwork(scheduler, nodeCount == 1 ? 1 : Guest.ADDRESS + 1);
     routes = new Routes(network);
@@ -56,7 +63,8 @@ final class SimulatedDomain {
     Siblings siblings =
         taps.get(node).watch(routes.attach(node, process), process, storage.memory());
     Replica log =
-        new Replica(ReplicaSettings.small(node, disks.size()), process, siblings, storage);
+        new Replica(
+            settings.apply(ReplicaSettings.small(node, disks.size())), process, siblings, storage);
     CheckedMachine machine = new CheckedMachine(node, history, log, storage.store(), process);
     log.expectGuest(expectsGuest);
     log.start(machine);

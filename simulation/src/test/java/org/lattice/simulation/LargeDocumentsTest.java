@@ -19,6 +19,7 @@ import org.lattice.document.Names;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Role;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -27,6 +28,7 @@ import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.People;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.service.Services;
 import org.lattice.protocol.proto.FederationProto.Submission;
@@ -124,7 +126,7 @@ class LargeDocumentsTest {
 
     for (String id : ids) {
       var ledger = requireNonNull(node.domainOf(id).services()).ledger();
-      var rounds = new Rounds(loop, unusedLog, 1, ledger.format());
+      var rounds = new Rounds(loop, unusedLog, 1, ledger.format(), Commons.whole(1 << 20));
       var gate = new SignerGate(loop, ledger, federation.trust().keyring("a.test"), rounds);
       Submission.Builder submission = Submission.newBuilder();
       submission.addDeltasBuilder().setConversation(id);
@@ -152,6 +154,33 @@ class LargeDocumentsTest {
 
       assertThat(page.join().conversations()).map(Summary::parent).containsExactly(parent, null);
     }
+  }
+
+  @Test
+  void aDocumentThatARecoveryHasCutStillAsksForRoom() {
+    List.of(ALICE, BOB).forEach(federation::account);
+    OpenConversation pad = federation.user(ALICE).create("pad", ">", List.of());
+    var _ =
+        pad.edit(
+            editor -> editor.insert(User.FIRST_MESSAGE, 0, "x".repeat(LINKED_CHARACTERS), LINK));
+    federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
+    User.type(pad, "hello");
+    saveAndClose(pad);
+    Services services = requireNonNull(host.leader().domain().services());
+    SimulatedNode sibling = host.nodes().get((host.leader().number() + 1) % SimulatedDomain.NODES);
+    ConversationCopy copy =
+        requireNonNull(sibling.domain().services()).ledger().conversation(pad.id());
+    Command.Builder cut = Command.newBuilder().setConversation(pad.id());
+    cut.getStopBuilder()
+        .getCutBuilder()
+        .setGoodVersion(2)
+        .setBadVersion(3)
+        .setBadHash(services.ledger().conversation(pad.id()).hash());
+
+    services.leadership().send(cut.build());
+    federation.await("it is cut", () -> copy.retreatIndex() > 0);
+
+    assertThat(copy.unloadedWeight()).isGreaterThan(SMALL.cacheBytes() / 2);
   }
 
   private void readAllAtOnce(SimulatedNode node, String reader) {

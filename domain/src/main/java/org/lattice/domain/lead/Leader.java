@@ -84,7 +84,9 @@ public final class Leader implements Ledger.Listener {
     this.ledger = ledger;
 
     int format = ledger.isBlank() ? settings.firstFormat() : ledger.format();
-    Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos(), format);
+    var room =
+        settings.commons().join("rounds", settings.budget().buffer(Rounds.NODE_BYTES), scope);
+    Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos(), format, room);
     ledger
         .cache()
         .restores()

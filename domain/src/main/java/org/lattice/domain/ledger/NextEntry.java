@@ -74,7 +74,7 @@ public final class NextEntry {
 
   private boolean usesDocument(Command command) {
     return command.hasOrder()
-        || ((command.hasRefusal() || command.hasAppend())
+        || ((command.hasRefusal() || command.hasAppend() || command.hasStop())
             && Names.isHostedBy(command.getConversation(), domain));
   }
 }

@@ -14,6 +14,7 @@ final class Retreat {
 
   /** Call it once the log entry's commands have been applied. */
   static void to(Ledger ledger, ConversationCopy copy, long kept) {
+    copy.document = null; // The one that is made here takes over its room.
     Conversation document = Conversation.empty(copy.id());
     document.limitLooseBytes(ledger.cache().budget().looseBytes());
     Members members = Members.NONE;
@@ -40,6 +41,7 @@ final class Retreat {
     copy.members = ledger.cache().share(members);
     copy.locals =
         ImmutableSortedSet.copyOf(Sets.filter(document.participants().keySet(), copy::isLocal));
+    copy.lastDocumentWeight = document.weight();
     ledger.cache().cut(copy, kept);
   }
 }

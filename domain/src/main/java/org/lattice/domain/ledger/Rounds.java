@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
@@ -58,10 +59,14 @@ public final class Rounds {
   private static final int BULK_ROOM_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
 
+  /** For the waiting commands of all the shards that a node leads. */
+  public static final long NODE_BYTES = 2L * OVERLOADED_BYTES;
+
   private final Loop loop;
   private final ReplicatedLog log;
   private final long leastGapNanos;
   private final Load load;
+  private final Commons.Stake room;
   private final Batcher batcher;
   private final Alarm unhurried;
   private final Alarm pauseEnd;
@@ -97,7 +102,8 @@ public final class Rounds {
     }
   }
 
-  public Rounds(Loop loop, ReplicatedLog log, long leastGapNanos, int format) {
+  public Rounds(Loop loop, ReplicatedLog log, long leastGapNanos, int format, Commons.Stake room) {
+    this.room = room;
     this.format = format;
     this.loop = loop;
     this.log = log;
@@ -242,7 +248,7 @@ public final class Rounds {
 
   /** Even live input should be dropped. Its senders try again. */
   public boolean overloaded() {
-    return waitingBytes >= OVERLOADED_BYTES;
+    return waitingBytes >= Math.min(OVERLOADED_BYTES, room.mostBytes());
   }
 
   /** The ledger has applied the oldest round. */
@@ -279,6 +285,7 @@ public final class Rounds {
   private void enqueue(ByteString command, @Nullable Runnable applied) {
     waiting.add(new Waiting(command, applied, loop.nanos()));
     waitingBytes += command.size();
+    room.holds(waitingBytes);
   }
 
   private void propose() {
@@ -311,6 +318,7 @@ public final class Rounds {
     if (bytes > 0 && log.propose(Stored.round(format, commands, loop.wallMillis()))) {
       unapplied.add(new Proposed(loop.nanos(), callbacks));
       waitingBytes -= bytes;
+      room.holds(waitingBytes);
       untilPause -= commands.size();
       Stage waits = loop.meters().stage("wait_for_round");
       long now = loop.nanos();

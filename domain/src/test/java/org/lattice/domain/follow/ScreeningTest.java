@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.lattice.domain.budget.Commons;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.SignerGate;
@@ -43,7 +44,10 @@ class ScreeningTest {
       Reflection.newProxy(ReplicatedLog.class, (_, _, _) -> false);
   private final SignerGate gate =
       new SignerGate(
-          loop, ledger, trust.keyring("a.test"), new Rounds(loop, unusedLog, 1, ledger.format()));
+          loop,
+          ledger,
+          trust.keyring("a.test"),
+          new Rounds(loop, unusedLog, 1, ledger.format(), Commons.whole(1 << 20)));
   private final Signer hostKey = trust.keyring("b.test").own();
   private final Segment segment =
       new ScriptedHistory(ID, trust::keyring, loop::wallMillis)

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.lattice.replication.log.SegmentFormat.Header;
 import org.lattice.replication.log.SegmentFormat.LogRecord;
+import org.lattice.replication.scope.LogMemory;
 import org.lattice.replication.scope.Scope;
 
 /**
@@ -21,7 +22,6 @@ import org.lattice.replication.scope.Scope;
  */
 public final class DiskLog {
   private static final int MAX_SPARE_FILES = 6;
-  private static final long MAX_CACHED_BYTES = 32 << 20;
 
   private record Write(Segment segment, int offset, List<LogRecord> records) {}
 
@@ -32,6 +32,8 @@ public final class DiskLog {
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
   private final Deque<SegmentFile> spares;
   private final NavigableMap<Long, Entry> cache = new TreeMap<>();
+  private final LogMemory.Share unwritten;
+  private final LogMemory.Share unapplied;
   private final long recoveredCommitIndex;
   private Runnable onDurable = () -> {};
   private List<Write> gathered = new ArrayList<>();
@@ -59,6 +61,8 @@ public final class DiskLog {
     this.segmentBytes = segmentBytes;
     LogFiles.Run run = files.recover(settled, scope.peers().isEmpty(), segmentBytes, random);
     entries = run.entries;
+    unwritten = scope.share(LogMemory.Use.UNWRITTEN, scope.node());
+    unapplied = scope.share(LogMemory.Use.UNAPPLIED, scope.node());
     run.segments.forEach(segment -> segments.put(segment.startAddress, segment));
     tail = run.segments.getLast();
     spares = new ArrayDeque<>(files.spares());
@@ -118,6 +122,11 @@ public final class DiskLog {
     return index >= last() ? tail.endAddress() : entries.address(Math.max(index + 1, first()));
   }
 
+  /** Whether no more should be appended until the disk has taken some. */
+  public boolean isFull() {
+    return unwritten.isFull();
+  }
+
   public boolean isCached(long index) {
     return !cache.isEmpty() && index >= cache.firstKey();
   }
@@ -153,6 +162,7 @@ public final class DiskLog {
     entries.put(index, entry.term(), tail.endAddress());
     cache.put(index, entry);
     tail.end += record.bytes();
+    unwritten.holds(bytesBetween(durable, index));
     if (spares.isEmpty() && !preallocating && tail.end >= preallocationOffset()) {
       preallocate();
     }
@@ -200,6 +210,8 @@ public final class DiskLog {
           writing = false;
           writeNanos += (scope.nanos() - writeStartNanos - writeNanos) / 8;
           durable = durableAfterWrite;
+          unwritten.holds(bytesBetween(durable, last()));
+          uncache(0);
           write();
           onDurable.run();
         });
@@ -207,13 +219,16 @@ public final class DiskLog {
 
   /** Frees the payloads up to an index, and later ones if too many wait, once they are on disk. */
   public void uncache(long upTo) {
-    while (!cache.isEmpty()) {
-      long oldest = cache.firstKey();
-      if (oldest > durable || (oldest > upTo && bytesBetween(oldest, last()) < MAX_CACHED_BYTES)) {
-        return;
+    while (!cache.isEmpty() && cache.firstKey() <= durable) {
+      if (cache.firstKey() > upTo) {
+        unapplied.holds(bytesBetween(cache.firstKey() - 1, durable));
+        if (!unapplied.isFull()) {
+          return;
+        }
       }
       cache.pollFirstEntry();
     }
+    unapplied.holds(0);
   }
 
   /** Frees whole segments before the one that holds an index. */

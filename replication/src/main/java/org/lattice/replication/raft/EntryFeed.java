@@ -5,6 +5,7 @@ import org.lattice.replication.proto.ReplicationProto.Append;
 import org.lattice.replication.proto.ReplicationProto.Appended;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Refused;
+import org.lattice.replication.scope.LogMemory;
 
 /**
  * What a leader sends one follower. Entries go out as they come, without waiting for answers, up to
@@ -22,6 +23,7 @@ final class EntryFeed {
   private final DiskLog log;
   private final Leading leadership;
   private final int follower;
+  private final LogMemory.Share underWay;
   private long match;
   private long sent;
   private long windowStart;
@@ -40,6 +42,7 @@ final class EntryFeed {
     this.follower = follower;
     this.sent = sent;
     log = parts.log();
+    underWay = parts.scope().share(LogMemory.Use.UNACKNOWLEDGED, follower);
     windowStart = sent;
     heardNanos = parts.scope().nanos();
     rebuildingNanos = heardNanos;
@@ -70,15 +73,25 @@ final class EntryFeed {
   void sendEntries(long upTo) {
     while (!absent && sent < upTo && hasRoom()) {
       Append.Builder append = begin();
-      append.addAllEntries(Batches.read(log, sent, upTo, BATCH_BYTES));
+      append.addAllEntries(
+          Batches.read(log, sent, upTo, Math.min(BATCH_BYTES, underWay.roomBytes())));
       sent += append.getEntriesCount();
+      count();
       send(append);
     }
   }
 
   private boolean hasRoom() {
     long window = log.isCached(sent + 1) ? LIVE_WINDOW_BYTES : CATCH_UP_WINDOW_BYTES;
-    return log.bytesBetween(windowStart, sent) < window;
+    return log.bytesBetween(windowStart, sent) < window && !underWay.isFull();
+  }
+
+  private void count() {
+    underWay.holds(Math.max(0, log.bytesBetween(windowStart, sent)));
+  }
+
+  void end() {
+    underWay.holds(0);
   }
 
   /** Whether the follower has been sent the whole log, and has lately said that it could lead. */
@@ -114,6 +127,7 @@ final class EntryFeed {
 
   void disconnected() {
     absent = true;
+    underWay.holds(0);
   }
 
   void onAppended(Appended appended) {
@@ -127,6 +141,7 @@ final class EntryFeed {
     }
     sent = Math.max(sent, index);
     windowStart = Math.max(windowStart, index);
+    count();
   }
 
   void onRefused(Refused refusal) {
@@ -136,6 +151,7 @@ final class EntryFeed {
       attempt++;
       sent = Math.min(sent, refusal.getRetryAfterIndex());
       windowStart = sent;
+      count();
       commitSent = 0;
       durableSent = 0;
       if (sent < match) {

@@ -69,7 +69,9 @@ final class Following {
   }
 
   /** Returns whether the entries fit. */
-  boolean onAppend(Append append) {
+  boolean onAppend(Append sent) {
+    DiskLog log = parts.log();
+    Append append = log.isFull() && matched == log.last() ? withoutEntries(sent) : sent;
     OptionalLong match = parts.core().append(leader, term, append);
     if (match.isEmpty()) {
       long last = parts.log().last();
@@ -83,8 +85,8 @@ final class Following {
     }
     matched = Math.max(matched, match.getAsLong());
     leaderDurable = Math.max(leaderDurable, append.getDurableIndex());
-    DiskLog log = parts.log();
     if (append.getHeartbeat()
+        || log.isFull()
         || !standing.isProven()
         || log.bytesBetween(log.durable(), log.last()) > MOST_UNWRITTEN_BYTES) {
       log.write();
@@ -94,6 +96,15 @@ final class Following {
       acknowledge();
     }
     return true;
+  }
+
+  /** The leader learns that they were lost once there is room, or it would repeat them at once. */
+  private Append withoutEntries(Append append) {
+    return append.toBuilder()
+        .clearEntries()
+        .setPreviousIndex(matched)
+        .setPreviousTerm(parts.log().position(matched).term())
+        .build();
   }
 
   /** Commits what is on both this node's disk and the leader's. */

@@ -35,6 +35,8 @@ final class Leading {
   private long steadyFromNanos;
   private long proposedNanos;
   private long frozenNanos;
+  private long writtenIndex;
+  private long writtenNanos;
   private boolean brisk;
   private @Nullable EntryFeed foremost;
 
@@ -50,6 +52,7 @@ final class Leading {
     this.owner = owner;
     load = parts.scope().newLoad();
     proposedNanos = parts.scope().nanos();
+    writtenNanos = proposedNanos;
     steadyFromNanos = proposedNanos + Timing.WARM_UP;
     log = parts.log();
     term = parts.core().term();
@@ -122,6 +125,7 @@ final class Leading {
 
   boolean propose(ByteString payload, long applied) {
     if (log.last() - parts.core().commitIndex() >= RaftCore.MAX_UNCOMMITTED_ENTRIES
+        || log.isFull()
         || log.bytesBetween(Math.min(applied, log.durable()), log.last()) >= MAX_BACKLOG_BYTES) {
       return false;
     }
@@ -149,6 +153,7 @@ final class Leading {
   }
 
   void end() {
+    feeds.values().forEach(EntryFeed::end);
     heartbeat.cancel();
     late.cancel();
   }
@@ -172,19 +177,28 @@ final class Leading {
     }
   }
 
+  /** A log that is full falls no further behind, so then time tells. */
+  private boolean isDiskBehind() {
+    long now = parts.scope().nanos();
+    long committed = parts.core().commitIndex();
+    if (log.durable() != writtenIndex || log.durable() >= committed) {
+      writtenIndex = log.durable();
+      writtenNanos = now;
+    }
+    return log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2
+        || (log.isFull() && now - writtenNanos >= Timing.SUSPICION);
+  }
+
   private void tick() {
     long strainEndNanos = parts.scope().nanos() + Timing.STRAIN;
     if (load.share() > STRAINED_SHARE && strainEndNanos - steadyFromNanos > 0) {
       steadyFromNanos = strainEndNanos;
     }
-    long committed = parts.core().commitIndex();
     // Time for which this node was frozen itself says nothing about its followers.
     long silent = silentNanos();
     frozenNanos = Math.min(silent, frozenNanos + heartbeat.lateNanos());
     silent -= silent < Timing.LONGEST_FREEZE ? frozenNanos : 0;
-    if (silent >= Timing.CONTACT
-        || parts.diskHangs()
-        || log.bytesBetween(log.durable(), committed) >= MAX_BACKLOG_BYTES / 2) {
+    if (silent >= Timing.CONTACT || parts.diskHangs() || isDiskBehind()) {
       unfit.run();
     } else {
       if (silent >= Timing.LEAST_SUSPICION) {

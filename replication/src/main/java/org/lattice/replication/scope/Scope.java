@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,17 +47,22 @@ public final class Scope implements Timers {
       Loop loop,
       Siblings siblings,
       Storage storage,
+      LogMemory memory,
       List<SiblingLives> lives) {
-    public World(int node, int nodeCount, Loop loop, Siblings siblings, Storage storage) {
+    public World(
+        int node, int nodeCount, Loop loop, Siblings siblings, Storage storage, LogMemory memory) {
       List<SiblingLives> lives = Stream.generate(SiblingLives::new).limit(nodeCount).toList();
-      this(node, nodeCount, loop, siblings, storage, lives);
+      this(node, nodeCount, loop, siblings, storage, memory, lives);
     }
   }
+
+  private record Holder(LogMemory.Use use, int node) {}
 
   private final World world;
   private final List<Integer> peers;
   private final Consumer<StorageException> failed;
   private final boolean heir;
+  private final Map<Holder, LogMemory.Share> shares = new HashMap<>();
   private long life;
   private long turn;
 
@@ -102,6 +108,15 @@ public final class Scope implements Timers {
 
   public int node() {
     return world.node;
+  }
+
+  /** What this life holds for a node, itself or a peer. It is given back when the life ends. */
+  public synchronized LogMemory.Share share(LogMemory.Use use, int node) {
+    var share = shares.computeIfAbsent(new Holder(use, node), _ -> world.memory.new Share(use));
+    if (ended) {
+      share.close();
+    }
+    return share;
   }
 
   /** Whether it began with a {@link Heritage}, and so is proven. */
@@ -237,6 +252,7 @@ public final class Scope implements Timers {
   public synchronized void end(Runnable next) {
     if (!ended) {
       ended = true;
+      shares.values().forEach(LogMemory.Share::close);
       world.loop.execute(unlessStopped(next));
     }
   }
@@ -260,6 +276,7 @@ public final class Scope implements Timers {
   public synchronized void stop(Runnable close, Runnable closed) {
     ended = true;
     stopped = true;
+    shares.values().forEach(LogMemory.Share::close);
     new Scope(world, _ -> closed.run()).afterWrites(close, closed);
   }
 

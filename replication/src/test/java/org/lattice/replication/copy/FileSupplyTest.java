@@ -14,6 +14,7 @@ import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Slice;
 import org.lattice.replication.proto.ReplicationProto.SliceRequest;
+import org.lattice.replication.scope.LogMemory;
 import org.lattice.replication.scope.Scope;
 
 /** Two moments of an offer that random faults do not line up. */
@@ -28,7 +29,10 @@ class FileSupplyTest implements FileSupply.Source {
     Storage storage = new SimulatedStorage(scheduler).mount(process);
     storage.store().open();
     var siblings = new SimulatedNetwork(scheduler, 3).attach(0, 0, process);
-    Scope scope = new Scope(new Scope.World(0, 3, process, siblings, storage), _ -> {});
+    Scope scope =
+        new Scope(
+            new Scope.World(0, 3, process, siblings, storage, new LogMemory(LogMemory.USUAL_BYTES)),
+            _ -> {});
     supply = new FileSupply(scope, this, 1024, sent::add);
   }
 

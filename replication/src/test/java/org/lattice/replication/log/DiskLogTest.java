@@ -17,6 +17,7 @@ import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.platform.simulated.SimulatedProcess;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.scope.LogMemory;
 import org.lattice.replication.scope.Scope;
 
 class DiskLogTest {
@@ -32,7 +33,7 @@ class DiskLogTest {
     var siblings = new SimulatedNetwork(scheduler, 3).attach(0, 0, process);
     Scope scope =
         new Scope(
-            new Scope.World(0, 3, process, siblings, storage),
+            new Scope.World(0, 3, process, siblings, storage, new LogMemory(LogMemory.USUAL_BYTES)),
             cause -> {
               throw new AssertionError(cause);
             });
