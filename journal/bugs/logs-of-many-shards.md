@@ -16,6 +16,7 @@ Only applying freed entries, so a guest, which never applies, kept them all, as 
 Even parts lost: one busy shard among many idle ones would get a small window. Refusing entries at once lost too: the leader would repeat them as fast as the link allows.
 
 **Relatives.**
+- Each channel of each shard's connections queued 32 MiB before it dropped messages. They now share one room by the same rule (`TcpSiblingsTest`).
 - A recovery's cut held the old document beside the one that it made, did not wait for room, and left a weight of 0, so that the next load did not wait either. All three are mended. Only the last has a test.
 - The index and a backup each hold one document outside the count. Neither grows with the shards: a node has one indexing thread, for documents up to 32 MiB, and sends one backup at a time.
   `backups_beside_large_conversations_on_a_small_node.py` tries both at the limits, and passed before this fix.

@@ -214,7 +214,7 @@ final class MeshPart implements Mesh {
           // Heartbeats that waited behind a crowd of clients would depose the leader.
           connection.readUrgently();
         }
-        link = new Multiplexer(connection, this::arrived);
+        link = new Multiplexer(connection, node.freeBytes, this::arrived);
         open.add(this);
         List<Runnable> waiting = early;
         early = null;
@@ -240,6 +240,9 @@ final class MeshPart implements Mesh {
 
       @Override
       public void closed(Connection connection) {
+        if (link != null) {
+          link.dropWaiting();
+        }
         link = null;
         early = null;
         if (open.remove(this) && !node.isCut()) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,15 @@ final class Multiplexer {
   }
 
   private final Connection connection;
+  private final AtomicLong freeBytes;
   private final Receiver receiver;
   private final ChannelState[] states = new ChannelState[TcpSiblings.CHANNELS];
   private int waitingMessages;
   private int turn;
 
-  Multiplexer(Connection connection, Receiver receiver) {
+  /** A channel may have as much waiting as the node has {@code freeBytes}, and always a chunk. */
+  Multiplexer(Connection connection, AtomicLong freeBytes, Receiver receiver) {
+    this.freeBytes = freeBytes;
     this.connection = connection;
     this.receiver = receiver;
     for (int channel = 0; channel < states.length; channel++) {
@@ -55,9 +59,10 @@ final class Multiplexer {
 
   void send(int channel, byte[] message) {
     ChannelState state = states[channel];
-    if (state.waitingBytes < MAX_WAITING_BYTES_PER_CHANNEL) {
+    if (state.waitingBytes
+        < Math.clamp(freeBytes.get(), CHUNK_BYTES, MAX_WAITING_BYTES_PER_CHANNEL)) {
       state.waiting.add(message);
-      state.waitingBytes += OVERHEAD_BYTES + message.length;
+      count(state, OVERHEAD_BYTES + message.length);
       waitingMessages++;
       pump();
     }
@@ -88,6 +93,25 @@ final class Multiplexer {
     }
   }
 
+  /** The connection has closed. */
+  void dropWaiting() {
+    for (ChannelState state : states) {
+      state.waiting.clear();
+      count(state, Math.toIntExact(-state.waitingBytes));
+    }
+    waitingMessages = 0;
+  }
+
+  /** A channel's first chunk is its own, so that threads seldom meet here. */
+  private void count(ChannelState state, int moreBytes) {
+    long before = Math.max(CHUNK_BYTES, state.waitingBytes);
+    state.waitingBytes += moreBytes;
+    long freed = before - Math.max(CHUNK_BYTES, state.waitingBytes);
+    if (freed != 0) {
+      freeBytes.addAndGet(freed);
+    }
+  }
+
   private void pump() {
     while (waitingMessages > 0) {
       if (connection.queuedBytes() >= WINDOW_BYTES) {
@@ -109,7 +133,7 @@ final class Multiplexer {
       state.sentBytes += chunkBytes;
       if (state.sentBytes == message.length) {
         state.waiting.remove();
-        state.waitingBytes -= OVERHEAD_BYTES + message.length;
+        count(state, -OVERHEAD_BYTES - message.length);
         state.sentBytes = 0;
         waitingMessages--;
       }

@@ -7,6 +7,7 @@ import java.net.ProtocolException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ public final class TcpSiblings {
   private static final Pattern GREETING =
       Pattern.compile("(\\S+) ([0-9]{1,4})(?: ([0-9]{1,5}) ([0-9]{1,5}))?");
 
+  /** What is left of the room that all connections have for waiting messages. */
+  final AtomicLong freeBytes;
+
   private final Members members;
   private final Security security;
   private final Map<Integer, MeshPart> parts = new ConcurrentHashMap<>();
@@ -50,6 +54,11 @@ public final class TcpSiblings {
 
   /** Part 0 runs on this loop, and takes the connections of all. */
   public TcpSiblings(NettyLoop loop, Security security, Members members) {
+    this(loop, security, members, Runtime.getRuntime().maxMemory());
+  }
+
+  TcpSiblings(NettyLoop loop, Security security, Members members, long heapBytes) {
+    this.freeBytes = new AtomicLong(Math.max(4L * MAX_MESSAGE_BYTES, heapBytes / 16));
     this.members = members;
     this.security = security;
     this.first = new MeshPart(this, 0, loop);

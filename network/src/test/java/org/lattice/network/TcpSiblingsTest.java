@@ -64,7 +64,8 @@ class TcpSiblingsTest {
           new TcpSiblings(
               loop,
               Security.tls(tls.keyManager(), tls.siblings()),
-              new TcpSiblings.Members(DOMAIN, self, addresses, addresses.get(self)));
+              new TcpSiblings.Members(DOMAIN, self, addresses, addresses.get(self)),
+              512 << 20);
       for (int channel : List.of(0, 1)) {
         siblings
             .channel(channel)
@@ -291,6 +292,30 @@ class TcpSiblingsTest {
     nodes.get(0).send(1, end);
     until(() -> inbox.contains(end));
     assertThat(inbox).hasSizeBetween(30, 40).contains(flood[99]);
+  }
+
+  @Test
+  void floodedChannelsShareOneRoomAndGiveItBack() throws Exception {
+    Node sender = nodes.getFirst();
+    byte[] large = new byte[1 << 20];
+    Runnable flood =
+        () -> {
+          for (int i = 0; i < 400; i++) {
+            sender.siblings.channel(i % 2).send(1 + i / 2 % 2, large);
+          }
+        };
+    long room = sender.siblings.freeBytes.get();
+
+    sender.loop.execute(flood);
+    until(() -> sender.loop.call(() -> sender.siblings.freeBytes.get() == room));
+    Message end = message(0, 1, 2);
+    sender.send(1, end);
+    until(() -> nodes.get(1).inbox.contains(end));
+    assertThat(nodes.get(1).inbox.size()).isBetween(20, 40);
+
+    nodes.get(2).loop.execute(nodes.get(2).loop::close);
+    sender.loop.execute(flood);
+    until(() -> sender.loop.call(() -> sender.siblings.freeBytes.get() == room));
   }
 
   @Test
