@@ -1,7 +1,5 @@
 package org.lattice.simulation;
 
-import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,23 +8,11 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
-import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Change;
-import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
 
 /** Known issues. Each test ends with what would be right, and passes only while that fails. */
 class OpenFaultsTest extends CallStory {
-  @Test
-  void aSearchFindsWhatTheHostHasJustSaved() {
-    typeUnwatched(" needle");
-
-    var page =
-        await(new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery("needle", null, "", 9)));
-
-    stillFails(() -> assertThat(page.conversations()).hasSize(1));
-  }
-
   @Test
   void aRefusedInvitationIsListedForOtherDevices() {
     var invitation = new Change.Plain(List.of(new Op.SetParticipant("typo@a.test", Role.EDITOR)));
@@ -46,14 +32,6 @@ class OpenFaultsTest extends CallStory {
 
     stillFails(
         () -> assertThat(alice.document().attributes().get("title")).contains("Big", "plan B"));
-  }
-
-  private void typeUnwatched(String text) {
-    federation.runFor(ofSeconds(60));
-    typeUpTo(2);
-    federation.runFor(ofMillis(300));
-    User.type(alice, text);
-    federation.await("it is saved", () -> alice.version() == 3);
   }
 
   static void stillFails(ThrowingCallable rightValue) {

@@ -4,7 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.lattice.domain.inbox.InboxQuery;
+import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
@@ -29,6 +36,44 @@ class UnwatchedChangesTest extends CallStory {
     federation.runFor(ofSeconds(5));
     assertThat(bob.received(ServerMessage::hasStatus).getLast().getStatus().getState())
         .isEqualTo(Status.State.LIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchFindsWhatTheHostHasJustSaved(boolean split) {
+    if (split) {
+      var _ = federation.domain(B).call(root -> root.operator().halve(0));
+    }
+    typeUnwatched(" needle");
+
+    assertThat(firstOfInbox("needle")).containsExactly(PAD);
+  }
+
+  @Test
+  void anInboxBeginsWithWhatTheHostHasJustSaved() {
+    var bobs = federation.user(BOB).create("own", ">", List.of());
+    federation.runFor(ofSeconds(60));
+    typeUpTo(2);
+    federation.runFor(ofSeconds(20));
+    User.type(bobs, "x");
+    federation.runFor(ofSeconds(5));
+    typeUpTo(3);
+
+    assertThat(firstOfInbox("")).containsExactly(PAD);
+  }
+
+  @Test
+  @ExpectedToFail(value = "U34: it does not wait for hosts", withExceptions = AssertionError.class)
+  void aSearchWhoseMemoryIsNeededFindsWhatTheHostHasJustSaved() {
+    typeUnwatched(" needle");
+    var query = new InboxQuery("needle", null, false, "", 1, () -> true);
+
+    assertThat(await(new Inbox(nodeOf(BOB).domain(), BOB).list(query)).conversations()).hasSize(1);
+  }
+
+  private List<String> firstOfInbox(String text) {
+    var page = await(new Inbox(nodeOf(BOB).domain(), BOB).list(new InboxQuery(text, null, "", 1)));
+    return page.conversations().stream().map(Summary::id).toList();
   }
 
   private RawClient resumeOverLinkOf(int delayMillis) {

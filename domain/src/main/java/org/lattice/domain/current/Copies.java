@@ -56,7 +56,9 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   private final Targets targets;
   private final Waits waits = new Waits();
   private final Glances glances;
+  private final BusyCopies busy;
   private final Map<String, HostQuestion> lasting = new HashMap<>();
+  private final Map<List<String>, CompletableFuture<Void>> inboxWaits = new HashMap<>();
 
   public Copies(Loop loop, Ledger ledger, Leadership leadership, PendingCalls calls) {
     this.loop = loop;
@@ -66,6 +68,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
     this.hosts = new HostStates(loop, ledger, leadership);
     this.targets = new Targets(leadership, hosts);
     this.glances = new Glances(loop, ledger, this, waits);
+    this.busy = new BusyCopies(loop);
   }
 
   public Targets targets() {
@@ -168,6 +171,21 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
     waits.until(own, followed, glances::patienceNanos, Runnable::run, done);
   }
 
+  /** As {@link #catchUp}, for whichever of an account's copies a host may be holding back. */
+  public CompletableFuture<Void> catchUpInbox(String address) {
+    List<String> followed = followed(busy.of(address), address);
+    CompletableFuture<Void> shared = inboxWaits.get(followed);
+    if (shared != null) {
+      return shared;
+    }
+    CompletableFuture<Void> done = calls.start();
+    shared = done.whenComplete((_, _) -> inboxWaits.remove(followed));
+    inboxWaits.put(followed, shared);
+    followed.forEach(id -> leadership.watches().glance(ledger.conversation(id)));
+    catchUp(calls.loopOf(done), followed, address, () -> done.complete(null));
+    return shared;
+  }
+
   /**
    * Completes once each copy is as fresh as a short wait can make it, and its status is known. One
    * that lacks only its host's word is waited for, so that it does not seem to be behind.
@@ -219,6 +237,9 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
+    if (!copy.hosted()) {
+      busy.changed(copy);
+    }
     if (segment.after() == 0 && copy.pinned()) {
       // It was opened while it was empty, of which the host is not told.
       leadership.watches().glance(copy);

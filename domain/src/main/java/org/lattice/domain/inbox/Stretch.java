@@ -13,4 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record Stretch(
     Point after, @Nullable Point through, long sinceIndex, Predicate<String> given) {
   static final long NOT_BEGUN = -1;
+
+  public boolean isBegun() {
+    return sinceIndex != NOT_BEGUN;
+  }
 }

@@ -80,10 +80,27 @@ public final class Inbox {
       return services.inboxes().list(address, query, stretch, _ -> {});
     }
     Freshness freshness = new Freshness(domain, services, address);
-    return judged(
-        () -> services.inboxes().list(address, query, stretch, freshness::notice),
-        freshness,
-        MOST_LISTINGS);
+    return catchUp(services, query, stretch, counting)
+        .thenCompose(
+            _ ->
+                judged(
+                    () -> services.inboxes().list(address, query, stretch, freshness::notice),
+                    freshness,
+                    MOST_LISTINGS));
+  }
+
+  /** Where this shard's part of a page lies. */
+  CompletableFuture<Portion.Prospect> prospect(
+      Services services, InboxQuery query, Stretch stretch, boolean counting) {
+    return catchUp(services, query, stretch, counting)
+        .thenCompose(_ -> services.inboxes().prospect(address, query, stretch));
+  }
+
+  private CompletableFuture<Void> catchUp(
+      Services services, InboxQuery query, Stretch stretch, boolean counting) {
+    return counting || stretch.isBegun() || query.crowded().getAsBoolean()
+        ? completedFuture(null)
+        : services.copies().catchUpInbox(address);
   }
 
   /**

@@ -21,12 +21,12 @@ public final class ShardAnswers {
         Questions.PLACES,
         serving,
         question ->
-            services
-                .inboxes()
+            new Inbox(domain, question.getAddress())
                 .prospect(
-                    question.getAddress(),
+                    services,
                     InboxMessages.query(question),
-                    InboxMessages.stretch(question))
+                    InboxMessages.stretch(question),
+                    question.getCounting())
                 .thenApply(InboxMessages::encode));
     gathering.serve(
         Questions.PORTION,

@@ -1,0 +1,83 @@
+package org.lattice.domain.current;
+
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.platform.Loop;
+
+/**
+ * The followed copies that have changed lately. A host sends the first change after a lull at once,
+ * so only of these can it be holding any back.
+ */
+final class BusyCopies {
+  /** A host's lull, and the longest that it gathers. */
+  private static final long BUSY_NANOS = 35 * SECOND;
+
+  private static final int MOST_REMEMBERED = 16_384;
+  private static final int MOST_PLACES = 65_536;
+  private static final int MOST_OF_ONE = 100;
+
+  private final Loop loop;
+
+  /** The last changed is last. */
+  private final SequencedMap<String, Busy> all = new LinkedHashMap<>();
+
+  private final SetMultimap<String, Busy> byAccount = LinkedHashMultimap.create();
+
+  private static final class Busy {
+    final String conversation;
+    Set<String> accounts = Set.of();
+    long changedNanos;
+
+    Busy(String conversation) {
+      this.conversation = conversation;
+    }
+  }
+
+  BusyCopies(Loop loop) {
+    this.loop = loop;
+  }
+
+  void changed(ConversationCopy copy) {
+    Busy busy = all.computeIfAbsent(copy.id(), Busy::new);
+    all.putLast(copy.id(), busy);
+    busy.changedNanos = loop.nanos();
+    if (!busy.accounts.equals(copy.locals())) {
+      unlist(busy);
+      copy.locals().forEach(account -> byAccount.put(account, busy));
+    }
+    busy.accounts = copy.locals();
+    forgetOld();
+  }
+
+  /** The account's, the last changed first. */
+  List<String> of(String account) {
+    forgetOld();
+    long now = loop.nanos();
+    return byAccount.get(account).stream()
+        .sorted(Comparator.comparingLong(busy -> now - busy.changedNanos))
+        .limit(MOST_OF_ONE)
+        .map(busy -> busy.conversation)
+        .toList();
+  }
+
+  private void forgetOld() {
+    while (all.size() > MOST_REMEMBERED
+        || byAccount.size() > MOST_PLACES
+        || (!all.isEmpty()
+            && loop.nanos() - all.firstEntry().getValue().changedNanos > BUSY_NANOS)) {
+      unlist(all.pollFirstEntry().getValue());
+    }
+  }
+
+  private void unlist(Busy busy) {
+    busy.accounts.forEach(account -> byAccount.remove(account, busy));
+  }
+}
