@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,8 @@ import org.lattice.domain.admin.BlockList;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Write;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 
@@ -91,6 +94,112 @@ class BlockedInvitationsTest extends CallStory {
         .isEqualTo(
             heirLeaves ? Map.of(ALICE, Role.OWNER) : Map.of(ANN, Role.OWNER, ALICE, Role.EDITOR));
     assertThat(bob.received(_ -> true).toString()).doesNotContain(SPAM);
+  }
+
+  @Test
+  void anHeirWhoBlocksHerTooHandsItOn() {
+    String cat = "cat@b.test";
+    federation.account(cat);
+    block(0);
+    var _ = federation.domain(B).call(domain -> new BlockList(domain, cat).add(ANN, 0));
+    List<Op> people =
+        List.of(
+            new Op.SetParticipant(BOB, Role.OWNER),
+            new Op.SetParticipant(cat, Role.EDITOR),
+            new Op.SetParticipant(ANN, Role.READER));
+
+    assertThat(answer(write(ANN, "spam").create(SPAM, people))).isEqualTo("ok");
+    federation.runFor(ofSeconds(30));
+
+    assertThat(answer(reads(cat).document(SPAM, _ -> true))).isEqualTo("not_found");
+    assertThat(copy().locals()).isEmpty();
+  }
+
+  @Test
+  void aRepeatGetsItsFirstAnswerWhileALaterInvitationIsDeclined() {
+    Outcome first = postAndLeave();
+    block(0);
+    setRelay(500, 100);
+    var again = write(ANN, "again").apply(SPAM, new Change.Plain(List.of(INVITATION)));
+    assertThat(answer(again)).isEqualTo("ok");
+    federation.await("he is added", () -> copy().locals().contains(BOB));
+    federation.linkDown(A);
+
+    assertThat(await(bobsPost("first"))).isEqualTo(first);
+    assertThat(answer(bobsPost("new"))).isNotEqualTo("ok");
+    assertThat(bobReads()).isNotEqualTo("ok");
+  }
+
+  @Test
+  void soDoesOneAfterARestoreBringsBackABlock() {
+    block(0);
+    ByteString backup = backUp(B);
+    unblock();
+    Outcome first = postAndLeave();
+
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(await(bobsPost("first"))).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLiftedBlockRemovesNobodyWhateverTheHostsClockOrALaterChangeOfRole(boolean fastHost) {
+    if (fastHost) {
+      shiftClocks(A, 120_000);
+    }
+    block(0);
+    ByteString backup = backUp(B);
+    unblock();
+    invite();
+    federation.runFor(ofSeconds(5));
+    federation.linkDown(B);
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(10));
+    if (!fastHost) {
+      var promotion = new Change.Plain(List.of(new Op.SetParticipant(BOB, Role.OWNER)));
+      assertThat(answer(write(ANN, "promote").apply(SPAM, promotion))).isEqualTo("ok");
+    }
+
+    federation.heal(B);
+    federation.runFor(ofSeconds(40));
+
+    assertThat(bobReads()).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @CsvSource({B + ",3600000", A + ",0"})
+  void aNewBlockHoldsAfterARestoreThoughAClockGoesBack(String domain, long aheadMillis) {
+    ByteString backup = backUp(B);
+    shiftClocks(domain, aheadMillis);
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(20));
+    shiftClocks(domain, aheadMillis == 0 ? -120_000 : -aheadMillis);
+
+    block(nodeOf(BOB).process().wallMillis());
+    invite();
+    federation.runFor(ofSeconds(15));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+  }
+
+  private void shiftClocks(String domain, long millis) {
+    federation.domain(domain).nodes().forEach(node -> node.moveClock(millis));
+  }
+
+  private Outcome postAndLeave() {
+    List<Op> people = List.of(new Op.SetParticipant(BOB, Role.EDITOR));
+    assertThat(answer(write(ANN, "spam").create(SPAM, people))).isEqualTo("ok");
+    Outcome first = await(bobsPost("first"));
+    var leave = new Change.Plain(List.of(new Op.RemoveParticipant(BOB)));
+    assertThat(answer(write(BOB, "leave").apply(SPAM, leave))).isEqualTo("ok");
+    return first;
+  }
+
+  private CompletableFuture<Outcome> bobsPost(String key) {
+    Write write = write(BOB, key);
+    return write.apply(SPAM, message(write, 0, "mine"));
   }
 
   @Test

@@ -166,6 +166,16 @@ class PushTest extends ShardStory {
   }
 
   @Test
+  void grantingATokenAgainKeepsItsSubscription() {
+    change(
+        ANN, change -> change.grant(tokenOf(ANN), "", change.guarded().get("ann").getGeneration()));
+
+    mention(alice, ANN);
+
+    assertThat(pushed()).containsExactly(ANN);
+  }
+
+  @Test
   void aPushThatWaitsIsDueOnlyWhileItsReaderHasAccess() {
     delivery = new CompletableFuture<>();
     mention(alice, Mentions.EVERYONE);

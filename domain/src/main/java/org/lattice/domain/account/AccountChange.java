@@ -100,7 +100,7 @@ public final class AccountChange {
   /** The same, until a time, unless that is 0. */
   public void grant(ByteString key, String label, long generation, long expiresMillis) {
     TokenRow.Builder token = TokenRow.newBuilder().setLabel(label).setCreatedMs(nowMillis);
-    putToken(key, token.setExpiresMs(expiresMillis), generation);
+    regrant(key, token.setExpiresMs(expiresMillis), generation);
     if (expiresMillis != 0) {
       write(Expiries.ofToken(key, expiresMillis, /* traced= */ false));
     }
@@ -109,10 +109,19 @@ public final class AccountChange {
   /** The same, within limits. */
   public void grant(ByteString key, String label, long generation, TokenLimits limits) {
     TokenRow.Builder token = limits.toRow(nowMillis).setLabel(label).setCreatedMs(nowMillis);
-    putToken(key, token, generation);
+    regrant(key, token, generation);
     if (token.getExpiresMs() != 0) {
       write(Expiries.ofToken(key, token.getExpiresMs(), /* traced= */ true));
     }
+  }
+
+  /** A token that is valid already keeps its push subscription. */
+  private void regrant(ByteString key, TokenRow.Builder token, long generation) {
+    TokenRow known = guarded.token(key);
+    if (known != null && known.hasPush() && known.getGeneration() == generation) {
+      token.setPush(known.getPush());
+    }
+    putToken(key, token, generation);
   }
 
   /** Nothing grants the token again. */

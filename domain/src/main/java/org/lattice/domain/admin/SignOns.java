@@ -1,12 +1,14 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,6 +23,7 @@ import org.lattice.domain.account.Tokens;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Identity;
+import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.platform.Store;
 
@@ -63,7 +66,7 @@ public final class SignOns {
           String name = accountOf(person, change);
           AccountRow row = change.guarded().get(name);
           if (row.getDisabled()) {
-            throw new AccountConflictException("Your account is disabled. Ask your administrator.");
+            throw disabled();
           }
           AccountRow.Builder now = row.toBuilder().setIdentity(person.identity());
           if (!person.displayName().isEmpty() && !isNamedByDirectory(change, row)) {
@@ -138,12 +141,11 @@ public final class SignOns {
 
   /** A link must not take someone out of their directory's reach. */
   private void move(AccountChange change, Identity identity, String name, AccountRow.Builder to) {
-    String former = Links.lastHolder(change, identity);
+    String former = formerAccount(change, identity);
     if (former == null || former.equals(name)) {
       return;
     }
-    AccountRow from = change.guarded().get(former);
-    boolean hasLeft = from.getDeactivated() || from.getLeft();
+    boolean hasLeft = hasLeft(change, former);
     if (hasLeft && !to.getDisabled()) {
       throw new AccountConflictException(
           "The directory has deactivated the subject given for %s, as %s. Enable that account first."
@@ -152,7 +154,7 @@ public final class SignOns {
     Resources.Term subject = new Resources.Term("externalId", identity.getSubject());
     if (!to.getResource().isEmpty()
         && !Resources.USERS.has(change, to.getResource(), subject)
-        && isProvisioned(subject)) {
+        && userWith(subject).isPresent()) {
       throw new AccountConflictException(
           "The directory has %s and the subject given for it as two users. Delete one of them there first."
               .formatted(name));
@@ -162,12 +164,34 @@ public final class SignOns {
     }
   }
 
-  private boolean isProvisioned(Resources.Term term) {
+  /** A directory links nobody until sign-on is set up. */
+  private @Nullable String formerAccount(AccountChange change, Identity identity) {
+    String holder = Links.lastHolder(change, identity);
+    return holder != null
+        ? holder
+        : userWith(new Resources.Term("externalId", identity.getSubject()))
+            .map(id -> Resources.USERS.find(change::read, id))
+            .map(ResourceRow::getName)
+            .filter(name -> !change.guarded().get(name).hasIdentity())
+            .orElse(null);
+  }
+
+  private static boolean hasLeft(AccountChange change, String name) {
+    AccountRow row = change.guarded().get(name);
+    return row.getDeactivated() || row.getLeft();
+  }
+
+  /** The id of one that has the term. */
+  private Optional<String> userWith(Resources.Term term) {
     byte[] prefix = Resources.USERS.prefix(term);
-    List<byte[]> first = new ArrayList<>();
+    List<String> first = new ArrayList<>();
     Store store = requireNonNull(domain.services()).ledger().store();
-    store.scan(prefix, Keys.end(prefix), (key, _) -> !first.add(key));
-    return !first.isEmpty();
+    store.scan(prefix, Keys.end(prefix), (_, id) -> !first.add(new String(id, UTF_8)));
+    return first.stream().findFirst();
+  }
+
+  private static AccountConflictException disabled() {
+    return new AccountConflictException("Your account is disabled. Ask your administrator.");
   }
 
   /** An account is never found by its name, which the provider may have given to someone new. */
@@ -175,6 +199,10 @@ public final class SignOns {
     String linked = Links.holder(change, person.identity());
     if (linked != null) {
       return linked;
+    }
+    String former = formerAccount(change, person.identity());
+    if (former != null && hasLeft(change, former)) {
+      throw disabled();
     }
     String name = person.newAccount().get();
     if (change.guarded().find(name) != null) {

@@ -57,13 +57,17 @@ public final class Access {
     return barred;
   }
 
-  /** Whether the account is barred, but may have written here before a restore lost it. */
+  /**
+   * Whether the account is barred, but may have written here before a block, or before a restore
+   * lost it.
+   */
   public static boolean mayBeLost(Ledger ledger, ConversationCopy copy, String address) {
     if (copy.version == 0 || !ledger.access().isBarred(copy, address)) {
       return false;
     }
     long beganMillis = ledger.invitations().beganMillis();
     return ledger.cache().restores().any()
+        || ledger.invitations().isDeclinedAfterTakingPart(address, copy.id())
         || beganMillis == 0
         || ledger.histories().after(copy, 0).entries().getFirst().timeMillis() < beganMillis;
   }

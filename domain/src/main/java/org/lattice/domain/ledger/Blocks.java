@@ -1,8 +1,10 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.lattice.document.Names;
@@ -30,14 +32,22 @@ public final class Blocks {
     return row == null ? 0 : Longs.fromByteArray(row);
   }
 
-  /** Whether that invitation came back after a restore, so that its block may have been lifted. */
+  /** Whether it arrived after a restore, and so may be from a time when its block was lifted. */
   public static boolean wasDeclinedInHindsight(Store store, String conversation, String address) {
     byte[] row = store.get(Keys.DECLINED.of(conversation, address));
-    return row != null && row.length > Long.BYTES;
+    return row != null && row.length == 2 * Long.BYTES;
   }
 
-  static byte[] declined(long version, boolean inHindsight) {
-    return Arrays.copyOf(Longs.toByteArray(version), Long.BYTES + (inHindsight ? 1 : 0));
+  /** Of one that was declined in hindsight. Later changes of role leave this version as it is. */
+  public static long firstDeclinedAt(Store store, String conversation, String address) {
+    return Keys.number(
+        requireNonNull(store.get(Keys.DECLINED.of(conversation, address))), Long.BYTES);
+  }
+
+  /** {@code first} is 0 unless it is in hindsight. */
+  static byte[] declined(long version, long first) {
+    byte[] row = Longs.toByteArray(version);
+    return first == 0 ? row : Bytes.concat(row, Longs.toByteArray(first));
   }
 
   public static long madeMillis(byte[] row) {

@@ -11,6 +11,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
+import org.lattice.document.Standing;
 import org.lattice.protocol.Version;
 
 /**
@@ -35,20 +36,28 @@ public final class Departures {
         : null;
   }
 
-  /** Those who could take over from an owner: the highest role first, and in it the creator. */
+  /**
+   * Those who could take over from an owner: the highest role first, and in it the creator.
+   * Accounts that this domain has disabled come last.
+   */
   public static Stream<String> heirs(Ledger ledger, Conversation document, String owner) {
     ConversationCopy copy = ledger.conversation(document.id());
     String creator = deltaAt(ledger, copy, 1).writer().author();
     return document.participants().keySet().stream()
         .filter(other -> !other.equals(owner) && !document.absent().containsKey(other))
         .sorted(
-            Comparator.comparing((String other) -> requireNonNull(document.role(other)))
+            Comparator.comparing((String other) -> !isDisabled(ledger, copy, other))
+                .thenComparing(other -> requireNonNull(document.role(other)))
                 .thenComparing(creator::equals)
                 .reversed())
         .filter(
             other ->
                 copy.outbox().removersOf(other).stream()
                     .noneMatch(author -> mayRemove(document, author, other)));
+  }
+
+  private static boolean isDisabled(Ledger ledger, ConversationCopy copy, String address) {
+    return copy.isLocal(address) && ledger.invitations().standing(address) == Standing.DISABLED;
   }
 
   private static boolean mayRemove(Conversation document, String author, String other) {

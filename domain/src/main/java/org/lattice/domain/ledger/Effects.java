@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Longs;
 import java.util.Set;
@@ -10,6 +12,7 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Standing;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
@@ -95,8 +98,9 @@ final class Effects {
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
             if (isUnwanted(version, set.address())) {
-              boolean inHindsight = format >= 5 && !orderedNow && isFromBeforeRestore(version);
-              byte[] row = Blocks.declined(version.number(), inHindsight);
+              byte[] row =
+                  Blocks.declined(
+                      version.number(), firstInHindsight(version, set.address(), orderedNow));
               decline(rows, row, set.address(), locals.contains(set.address()));
             } else {
               forgetDecline(rows, set.address());
@@ -112,7 +116,7 @@ final class Effects {
           locals = locals != null ? locals : new TreeSet<>(copy.locals);
           locals.remove(remove.address());
           hasRemoved = true;
-          if (format >= 5 && wasNeverShown(remove.address())) {
+          if (format >= 5 && wasNeverShown(version, remove.address())) {
             rows.delete(Keys.INBOX.of(remove.address(), copy.id()));
           }
           forgetDecline(rows, remove.address());
@@ -122,6 +126,14 @@ final class Effects {
         } else if (op instanceof Op.SetStanding set && copy.isLocal(set.address())) {
           // It may have been out of date by the time that the host took it.
           Invitations.review(rows, set.address(), copy.id(), index);
+          reviews = true;
+        } else if (format >= 5
+            && op instanceof Op.SetStanding set
+            && set.standing() == Standing.DISABLED
+            && !requireNonNullElse(locals, copy.locals).isEmpty()) {
+          // If that was the last owner, this domain's disabled editors must be stated too.
+          Invitations.review(
+              rows, requireNonNullElse(locals, copy.locals).iterator().next(), copy.id(), index);
           reviews = true;
         } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
@@ -149,21 +161,31 @@ final class Effects {
         .wasInvitedBefore(address, copy.id(), hasRemoved ? index + 1 : index);
   }
 
-  private boolean wasNeverShown(String address) {
+  /** History that comes back after a restore may end before its block has been judged. */
+  private boolean wasNeverShown(Version removal, String address) {
     return ledger.invitations().isDeclined(address, copy.id())
-        && MentionRows.addedAgain(ledger.store(), address, copy.id()) == 0;
+        && MentionRows.addedAgain(ledger.store(), address, copy.id()) == 0
+        && (!Blocks.wasDeclinedInHindsight(ledger.store(), copy.id(), address)
+            || Declining.is(removal.entry().delta())
+            || removal.entry().timeMillis() >= ledger.invitations().beganMillis());
   }
 
   private boolean isUnwanted(Version version, String address) {
     long millis = format < 5 ? entryMillis : Long.MAX_VALUE;
-    return Blocks.bars(ledger.store(), address, version.writer().author(), millis);
+    // Nobody chose an heir, so being named one is no new invitation.
+    return Blocks.bars(ledger.store(), address, version.writer().author(), millis)
+        || (format >= 5
+            && ledger.invitations().isDeclined(address, copy.id())
+            && address.equals(Departures.heirOf(version.entry().delta())));
   }
 
-  /** It may have been accepted under blocks that the restore has lost. */
-  private boolean isFromBeforeRestore(Version version) {
-    return copy.hosted()
-        || (Restores.lieBetween(0, index)
-            && version.entry().timeMillis() < ledger.invitations().beganMillis());
+  /** The invitation, if it may have been accepted under blocks that a restore has lost. Or 0. */
+  private long firstInHindsight(Version version, String address, boolean orderedNow) {
+    if (Blocks.wasDeclinedInHindsight(ledger.store(), copy.id(), address)) {
+      return Blocks.firstDeclinedAt(ledger.store(), copy.id(), address);
+    }
+    boolean mayHaveReturned = !orderedNow && (copy.hosted() || Restores.lieBetween(0, index));
+    return format >= 5 && mayHaveReturned ? version.number() : 0;
   }
 
   /** A change of role by someone who is blocked neither declines nor undoes that. */

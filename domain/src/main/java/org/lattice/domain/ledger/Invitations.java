@@ -99,6 +99,13 @@ public final class Invitations {
     return Blocks.declinedAt(store, conversation, address) != 0;
   }
 
+  /** Whether it is declined, and the account may have written there all the same. */
+  public boolean isDeclinedAfterTakingPart(String address, String conversation) {
+    return isDeclined(address, conversation)
+        && (MentionRows.addedAgain(store, address, conversation) != 0
+            || Blocks.wasDeclinedInHindsight(store, conversation, address));
+  }
+
   boolean wasInvited(String address, String conversation) {
     return store.get(Keys.INBOX.of(address, conversation)) != null;
   }

@@ -134,6 +134,12 @@ public final class Timekeeper {
     return Math.clamp(recency, 1, now);
   }
 
+  /** A host that has not been heard is taken to have our clock. */
+  public long onOwnClock(String host, long timeMillis) {
+    Long offset = offsets.get(host);
+    return offset == null ? timeMillis : timeMillis + offset - now() + loop.wallMillis();
+  }
+
   /** Lets every recency up to the present one be logged, and returns that. */
   public long reserve() {
     long now = now();

@@ -121,8 +121,9 @@ public final class Attentions {
   }
 
   /** If another write got in first, this node has applied it by the time that it hears so. */
-  private static CompletableFuture<Void> attempt(
+  private CompletableFuture<Void> attempt(
       Services services, @Nullable Command command, Supplier<CompletableFuture<Void>> again) {
+    domain.requireCaller();
     return command == null
         ? completedFuture(null)
         : services

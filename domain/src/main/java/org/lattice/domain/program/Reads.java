@@ -163,7 +163,9 @@ public final class Reads {
         services -> {
           Ledger ledger = services.ledger();
           Supplier<Boolean> invited =
-              () -> ledger.access().wasInvited(ledger.conversation(conversation), address);
+              () ->
+                  ledger.access().wasInvited(ledger.conversation(conversation), address)
+                      || ledger.invitations().isDeclinedAfterTakingPart(address, conversation);
           return (invited.get() ? completedFuture(true) : services.calls().read(invited))
               .thenCompose(
                   known ->

@@ -40,6 +40,7 @@ final class Submission implements LocalConnection.Listener {
 
   CompletableFuture<Outcome> submit(
       DomainAccess domain, String token, String conversation, Delta delta) {
+    domain.requireCaller();
     deadline.after(GIVE_UP_NANOS);
     connection.open(domain::connect, token);
     connection.tell(

@@ -49,6 +49,9 @@ import org.lattice.protocol.proto.ClientProto.Status;
 public final class Write {
   private static final int NAME_LENGTH = 24;
 
+  /** Well within the time after which a node drops a write. */
+  private static final long MOST_ASKING_MILLIS = 3000;
+
   /** A sibling of release 0.4.0 knows only one id for a key's message. */
   private static final int FORMAT_WITH_SUCCESSORS_IDS = 5;
 
@@ -372,7 +375,10 @@ public final class Write {
           }
           long startNanos = loop.nanos();
           CompletableFuture<Boolean> heard = new CompletableFuture<>();
-          Loop.Timer timer = loop.schedule(waitMillis * MILLI / 2, () -> heard.complete(false));
+          Loop.Timer timer =
+              loop.schedule(
+                  Math.min(waitMillis / 2, MOST_ASKING_MILLIS) * MILLI,
+                  () -> heard.complete(false));
           var _ =
               services
                   .copies()

@@ -16,6 +16,7 @@ import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Auditor;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerPrechecks;
 import org.lattice.domain.muster.Muster;
@@ -47,6 +48,7 @@ import org.lattice.domain.split.SharedInvitations;
 import org.lattice.domain.split.SharedRecency;
 import org.lattice.domain.split.Splitter;
 import org.lattice.domain.split.Upgrade;
+import org.lattice.domain.standing.CurrentCopies;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
@@ -142,7 +144,7 @@ public final class Services {
     sessions = new Sessions(settings, parts, doors, sharedAccounts, views, news);
     rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
-    standings = new Standings(scope, ledger, leadership::send, copies::isCurrent);
+    standings = new Standings(scope, ledger, leadership::send, new Hosts());
     pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());
     ReplicatedLog log = environment.log();
     agreement = new Agreement(settings, scope, log, ledger, leadership, statusChanged);
@@ -346,5 +348,18 @@ public final class Services {
     leadership.close();
     calls.close();
     places.close();
+  }
+
+  private final class Hosts implements CurrentCopies {
+    @Override
+    public boolean isCurrent(ConversationCopy copy, String address) {
+      return copies.isCurrent(copy, address);
+    }
+
+    @Override
+    public long onOwnClock(String host, long millis) {
+      Leader leader = leadership.leader();
+      return leader == null ? millis : leader.time().onOwnClock(host, millis);
+    }
   }
 }

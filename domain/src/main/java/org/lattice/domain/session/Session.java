@@ -14,6 +14,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.domain.account.TokenUse;
@@ -350,9 +351,9 @@ final class Session {
   }
 
   /** Whether a token for one conversation would act beyond it. */
-  private boolean reachesOut(Delta delta) {
+  private boolean reachesOut(String conversation, Delta delta) {
     return token.hasScope()
-        && (delta.creates()
+        && ((delta.creates() && Names.isAt(delta.writer().author(), Names.hostOf(conversation)))
             || delta.ops().stream()
                 .anyMatch(
                     op ->
@@ -361,7 +362,9 @@ final class Session {
   }
 
   private void submit(ToShard.Submit submit) {
-    if (!may(TokenUse.Kind.WRITE, reachesOut(submit.delta()) ? null : submit.conversation())
+    if (!may(
+            TokenUse.Kind.WRITE,
+            reachesOut(submit.conversation(), submit.delta()) ? null : submit.conversation())
         && !(isProgram() && may(TokenUse.Kind.HOOK, submit.conversation()))) {
       // Not a refusal, which is final: the same delta may yet come over another token.
       goodbye(Goodbye.Cause.UNAUTHORIZED, "the token may not write in that conversation");

@@ -46,16 +46,19 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     if (Access.isLeaving(copy, address)) {
       return true; // The host may yet refuse it.
     }
-    if (own > version) {
+    boolean inHindsight = Blocks.wasDeclinedInHindsight(ledger.store(), copy.id(), address);
+    long invitation =
+        inHindsight ? Blocks.firstDeclinedAt(ledger.store(), copy.id(), address) : version;
+    if (own > invitation) {
       // They went on to write in it, so a restore has brought back a block that they had lifted.
       admit(copy, address);
       return true;
     }
-    if (Blocks.wasDeclinedInHindsight(ledger.store(), copy.id(), address)) {
+    if (inHindsight) {
       if (EndedRoles.areBeingLogged(ledger) || (copy.hosted() && ledger.isRecovering())) {
         return true;
       }
-      if (!wasBlocked(copy, address, version)) {
+      if (!wasBlocked(copy, address, invitation)) {
         admit(copy, address);
         return true;
       }
@@ -79,9 +82,16 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
   /** Where no old data says, the history does: a block would have taken the account out. */
   private boolean wasBlocked(ConversationCopy copy, String address, long version) {
     Version invitation = Departures.versionAt(ledger, copy, version);
-    return Blocks.against(ledger.store(), address, invitation.writer().author())
-        .flatMapToLong(row -> Blocks.stoodSince(row, ledger.appliedIndex()).stream())
-        .anyMatch(since -> since <= invitation.entry().timeMillis());
+    long invited = current.onOwnClock(copy.host(), invitation.entry().timeMillis());
+    long restored = ledger.invitations().beganMillis();
+    // A restore that a fast clock has dated says nothing of what came before it.
+    long unlessKnown =
+        copy.hosted() || restored <= ledger.keyClock().wallMillis() ? Long.MAX_VALUE : 0;
+    return (!copy.hosted() && invited >= restored)
+        || Blocks.against(ledger.store(), address, invitation.writer().author())
+            .anyMatch(
+                row ->
+                    Blocks.stoodSince(row, ledger.appliedIndex()).orElse(unlessKnown) <= invited);
   }
 
   private void admit(ConversationCopy copy, String address) {

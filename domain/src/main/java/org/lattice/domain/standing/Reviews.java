@@ -226,6 +226,11 @@ final class Reviews implements Standings.Table {
         id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
       }
     }
+    if (ops.isEmpty() && document.isOrphaned()) {
+      ops.addAll(disabledEditors(copy, document));
+      id.putBytes(keys.getFirst());
+      ops.forEach(op -> id.putBytes(Ops.encode(op).toByteArray()));
+    }
     // Every try, by any leader, is the same delta.
     WriterId writer =
         new WriterId(
@@ -236,6 +241,17 @@ final class Reviews implements Standings.Table {
       submit(
           copy, Delta.of(writer, 1, 0, Conversation.firstHash(copy.id()), ByteString.EMPTY, ops));
     }
+  }
+
+  /** Those would keep a reader from taking over. Each statement leads to another review. */
+  private List<Op> disabledEditors(ConversationCopy copy, Conversation document) {
+    Invitations invitations = ledger.invitations();
+    return copy.locals().stream()
+        .filter(one -> document.role(one) == Role.EDITOR && !document.absent().containsKey(one))
+        .filter(one -> invitations.standing(one, copy.id()) == Standing.DISABLED)
+        .limit(ADDRESSES_PER_DELTA)
+        .<Op>map(one -> new Op.SetStanding(one, Standing.DISABLED))
+        .toList();
   }
 
   /** Whether a writer's only delta is saved, held or refused. */

@@ -56,7 +56,7 @@ final class AttentionCalls {
   }
 
   private static Attentions attentions(Call call) {
-    return new Attentions(call.domain(), call.address(), call.conversation());
+    return new Attentions(call.whileAwaited(), call.address(), call.conversation());
   }
 
   private static Body body(Call call, Attentions.State state) {

@@ -13,6 +13,7 @@ import org.lattice.domain.Domain;
 import org.lattice.domain.Shards;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
+import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -64,6 +65,16 @@ record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ti
 
   Domain domain() {
     return server.domain();
+  }
+
+  /** For a write that could undo a later one. It may wait, and its caller must outlast that. */
+  DomainAccess whileAwaited() {
+    return domain()
+        .forCaller(
+            () -> {
+              request().requireAwaited();
+              server.bearers().requireStillValid(request());
+            });
   }
 
   String address() {

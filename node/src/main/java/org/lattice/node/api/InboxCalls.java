@@ -86,7 +86,10 @@ final class InboxCalls {
   }
 
   static CompletableFuture<Response> markRead(Call call) {
-    return new Inbox(call.domain(), call.address())
+    return new Inbox(
+            call.domain()
+                .forCaller(() -> call.server().bearers().requireStillValid(call.request())),
+            call.address())
         .markRead(call.conversation(), call.request().json(Mark.class).version())
         .thenApply(_ -> Response.empty(204));
   }

@@ -196,10 +196,12 @@ public final class UserApi {
                         .bearers()
                         .authenticate(call.request())
                         .thenCompose(
-                            now ->
-                                act(
-                                    new Call(call.server(), call.errand(), now, call.ticket()),
-                                    route))
+                            now -> {
+                              call.request().requireRecent();
+                              return act(
+                                  new Call(call.server(), call.errand(), now, call.ticket()),
+                                  route);
+                            })
                     : act(call, route))
         .thenApply(response -> response.forAccount(call.address()));
   }
@@ -208,7 +210,7 @@ public final class UserApi {
    * A call may wait for a version, or take many steps. Whatever it has read by then is shown only
    * if the same store still has the token. Other shards' stores may be ahead of this one, so what
    * was gathered needs a new check. A write that may have happened is never answered 401, and a
-   * stream checks the token for itself.
+   * stream goes on checking the token.
    */
   private static CompletableFuture<Response> act(Call call, Route route) {
     return CompletableFuture.completedFuture(call)
@@ -222,7 +224,7 @@ public final class UserApi {
             (response, failure) -> {
               Throwable cause = failure == null ? null : unwrap(failure);
               if (cause == null
-                  ? route.reads() && !response.isStreamed()
+                  ? route.reads()
                   : cause instanceof DeniedException || cause instanceof IllegalArgumentException) {
                 call.server().bearers().requireStillValid(call.request());
               }

@@ -27,6 +27,7 @@ import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
+import org.lattice.domain.service.DomainAccess;
 import org.lattice.node.api.Readings.Read;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
@@ -254,7 +255,6 @@ final class WriteCalls {
   }
 
   static CompletableFuture<Response> setParticipant(Call call) {
-    call.request().requireAwaited();
     Op op =
         new Op.SetParticipant(
             PeopleCalls.address(call.request().parameter("address")),
@@ -263,7 +263,6 @@ final class WriteCalls {
   }
 
   static CompletableFuture<Response> remove(Call call) {
-    call.request().requireAwaited();
     Op op = new Op.RemoveParticipant(PeopleCalls.address(call.request().parameter("address")));
     return apply(call, null, new Change.Plain(List.of(op)));
   }
@@ -271,7 +270,8 @@ final class WriteCalls {
   private static CompletableFuture<Response> apply(
       Call call, @Nullable Long message, Change change) {
     String conversation = call.conversation();
-    return write(call)
+    DomainAccess domain = change instanceof Change.Plain ? call.whileAwaited() : call.domain();
+    return new Write(domain, call.server().loop(), caller(call))
         .apply(conversation, change)
         .thenApply(outcome -> answer(200, conversation, message, outcome));
   }

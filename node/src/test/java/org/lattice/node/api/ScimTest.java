@@ -36,7 +36,10 @@ class ScimTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    campus = new Campus(dir, node -> SETTINGS + "adopt_accounts=" + (node == ADOPTING));
+    campus =
+        new Campus(
+            dir,
+            node -> "create_accounts=true\n" + SETTINGS + "adopt_accounts=" + (node == ADOPTING));
     ApiFixture.splitTwice(campus.domain);
   }
 
@@ -471,6 +474,16 @@ class ScimTest {
     }
     assertThat(scim("GET Users?filter=title+pr", "").at("/scimType")).isEqualTo("invalidFilter");
     assertThat(scim("GET " + user, "").text()).isEqualTo(before);
+  }
+
+  @Test
+  void aDeactivatedUserWhoWasUnlinkedGetsNoNewAccountBySigningOn() throws Exception {
+    String user = "Users/" + provision(campus, "leaver.lee");
+    link("leaver.lee", null);
+    setActive(user, false);
+
+    assertThat(campus.signOn("leaver.lee", "other.name@a.test").status()).isEqualTo(403);
+    assertThat(campus.signOn("stayer.lee", "other.name@a.test").status()).isEqualTo(200);
   }
 
   @Test
