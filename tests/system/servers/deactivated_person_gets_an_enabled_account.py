@@ -36,7 +36,9 @@ def provide(rig: Rig) -> str:
 
         def do_GET(self) -> None:
             public = {"kty": "RSA", "e": "AQAB", "n": text(base64.b16decode(modulus[8:].strip()))}
-            self.answer({"keys": [public]} if self.path == "/keys" else {
+            if self.path == "/keys":
+                return self.answer({"keys": [public]})
+            self.answer({
                 "issuer": issuer, "authorization_endpoint": issuer + "/in",
                 "token_endpoint": issuer + "/token", "jwks_uri": issuer + "/keys",
                 "subject_types_supported": ["public"]})
