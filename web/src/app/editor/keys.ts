@@ -43,6 +43,20 @@ function toEnd(selects: boolean): Command {
   };
 }
 
+/** Firefox may move the caret into a picture's button, and the focus with it. No key types there. */
+export function keepCaretOutOfFile(view: EditorView, { target, relatedTarget }: FocusEvent): void {
+  const file = target instanceof Element ? target.closest(".file") : null;
+  const shown = getSelection();
+  if (!view.editable || relatedTarget !== view.dom || !shown || !file?.contains(shown.focusNode))
+    return;
+  const { tr, doc, selection } = view.state;
+  const head = view.posAtDOM(file, 0, -1) + (shown.focusOffset > 0 ? 1 : 0);
+  view.dispatch(
+    tr.setSelection(TextSelection.create(doc, shown.isCollapsed ? head : selection.anchor, head)),
+  );
+  view.focus();
+}
+
 export const editingKeys = keymap({
   ...Object.fromEntries(Object.values(FORMATS).map(({ key, command }) => [key, command])),
   [ACTIONS.tick.key]: toggleChecked,

@@ -23,7 +23,7 @@ import { CodeFolding } from "./code-folding";
 import { copying } from "./copying";
 import type { Action } from "./formats";
 import { holdSelection } from "./held-selection";
-import { actionKeys, editingKeys } from "./keys";
+import { actionKeys, editingKeys, keepCaretOutOfFile } from "./keys";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
 import { LocalEdits } from "./local-edits";
 import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
@@ -37,6 +37,7 @@ import { chooseCursors, selectionDecorations } from "./remote-cursors";
 import { schema, fileIn, fileToDom } from "./schema";
 import {
   clearForComposition,
+  holdCaretOfComposition,
   isNativeEnter,
   partLines,
   typeLines,
@@ -173,6 +174,9 @@ export class MessageEditor {
             this.restoreCaret();
             host.focused(this);
           },
+          focusin: (view, event) => {
+            if (this.pressed?.key !== "Tab") keepCaretOutOfFile(view, event);
+          },
           compositionstart: (view) => {
             this.hasComposed = false;
             clearForComposition(view);
@@ -183,6 +187,7 @@ export class MessageEditor {
           },
           beforeinput: (view, event) => {
             if (event.inputType === "insertText") typeOverSelection(view, event);
+            if (event.inputType === "insertCompositionText") holdCaretOfComposition(view, event);
             // The browser's own undo, from its menu or a shake, knows nothing of other people.
             // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
             if (!event.inputType.startsWith("history")) return;

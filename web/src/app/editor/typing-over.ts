@@ -116,15 +116,32 @@ function partItems(list: Element): void {
 
 /**
  * Beside an anchor, a composition would go astray too. Over a link's end, Chromium would compose
- * inside the link, and be broken off when that is redrawn. ProseMirror itself clears several lines.
+ * inside the link, and be broken off when that is redrawn. ProseMirror itself clears several lines,
+ * but not after Ctrl+A in Firefox.
  */
 export function clearForComposition(view: EditorView): void {
   if (!view.editable || !readsSelection(view)) return;
   const { state } = view;
   const { from, to } = state.selection;
   const hasLink = state.doc.rangeHasMark(from, to, schema.marks.link);
-  if (isWithinLine(state) && (hasLink || touchesAnchor(state)))
+  if (!isWithinLine(state) || hasLink || touchesAnchor(state))
     view.dispatch(state.tr.deleteSelection());
+}
+
+/**
+ * A composition is emptied when it is cancelled, and before a dead key's result. If it was all the
+ * text before a file or an anchor, Firefox then moves the caret past that.
+ */
+export function holdCaretOfComposition(view: EditorView, { data }: InputEvent): void {
+  const text = getSelection()?.focusNode;
+  if (data || !(text instanceof Text) || view.state.selection.$to.nodeAfter?.isText !== false)
+    return;
+  const place = new Range();
+  place.selectNode(text);
+  const putBack = () => {
+    if (!text.isConnected) getSelection()?.collapse(place.startContainer, place.startOffset);
+  };
+  view.dom.addEventListener("input", putBack, { once: true, signal: AbortSignal.timeout(0) });
 }
 
 /** Whether something is selected, outside a composition. If so, the view's state now has it. */
