@@ -45,6 +45,21 @@ test("undo takes back what was typed since a file was attached before it takes t
   await becomes("one[b]", "");
 });
 
+test("undo cancels an upload in its turn, and redo begins it again", async () => {
+  const { bob, release, arrive, becomes } = await bobAttaches();
+  await bob.type("one");
+  await attachNamed(bob, "a", "b");
+  await bob.type(" oops");
+  await bob.press("Control+z", "Control+z", "Control+z");
+  await expect.poll(() => bob.page.locator(".uploads .notice").count()).toBe(0);
+  await becomes("one");
+  await bob.press("Control+z", "Control+y", "Control+y");
+  release("b");
+  await arrive("a");
+  await bob.hasStatus("Saved");
+  await becomes("one[a]");
+});
+
 test("files stand in the order in which they were attached, however they arrive", async () => {
   const { bob, arrive, becomes } = await bobAttaches();
   for (const name of "123") await attachNamed(bob, name);

@@ -35,8 +35,21 @@ export async function attach(
   files: readonly File[],
 ): Promise<void> {
   editor.endUndoStep();
+  stage.undoing.movedOn();
   const queue = files.map((file) => new Upload(file, new Attachment(stage, editor)));
   for (const upload of queue) await upload.run(stage.session);
+}
+
+/** The upload that undo would take back next in a message, had its file arrived. */
+export function uploadToUndo(stage: Stage, message: Message): Upload | undefined {
+  return uploads.value.findLast(
+    ({ destination: to }) =>
+      to instanceof Attachment &&
+      to.stage.current === stage &&
+      to.message.id === message.id &&
+      !to.isSent.value &&
+      historyOf(message).endsBefore(to.turn),
+  );
 }
 
 /** The place that a file was given, in its message and among the steps of undo, until it arrives. */
@@ -47,7 +60,7 @@ class Attachment implements Destination {
   readonly isSent = signal(false);
   private readonly left: Item | undefined;
   private readonly wasGone: boolean;
-  private readonly turn = UndoHistory.takeTurn();
+  readonly turn = UndoHistory.takeTurn();
   /** Those that were attached before it, and had not arrived by then. */
   private readonly ahead = uploads.value.map(({ destination }) => destination);
   private item: Item | undefined;
@@ -57,7 +70,7 @@ class Attachment implements Destination {
   private parents: number[] | undefined;
 
   constructor(
-    private readonly stage: Stage,
+    readonly stage: Stage,
     { message, itemAtSelectionEnd }: MessageEditor,
   ) {
     this.address = stage.author;

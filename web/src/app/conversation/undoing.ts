@@ -1,6 +1,8 @@
 import { keydownHandler } from "prosemirror-keymap";
 import type { Message } from "../../client";
 import { ACTIONS } from "../editor/formats";
+import { Upload } from "../files/uploads";
+import { uploadToUndo } from "./attaching";
 import { plainText } from "./outline";
 import type { Stage } from "./stage";
 
@@ -10,8 +12,8 @@ import type { Stage } from "./stage";
  */
 export class Undoing {
   private readonly ticked: Message[] = [];
-  /** What each undo since then took from `ticked`, if anything. */
-  private readonly undone: (Message | undefined)[] = [];
+  /** What each undo since then took from `ticked` or cancelled, if anything. */
+  private readonly undone: (Message | Upload | undefined)[] = [];
 
   private readonly keys = keydownHandler({
     [ACTIONS.undo.key]: () => this.perform("undo"),
@@ -36,8 +38,19 @@ export class Undoing {
   perform(action: "undo" | "redo"): boolean {
     const { stage, ticked, undone } = this;
     const aside = (action === "undo" ? ticked : undone).pop();
+    if (!stage.canEdit()) return false;
+    if (aside instanceof Upload) {
+      void new Upload(aside.file, aside.destination).run(stage.session);
+      return true;
+    }
     const message = aside ?? this.current;
-    if (!message || !stage.canEdit()) return false;
+    if (!message) return false;
+    const upload = action === "undo" && uploadToUndo(stage, message);
+    if (upload) {
+      upload.end();
+      undone.push(upload);
+      return true;
+    }
     if (!stage.editors.has(message.id)) stage.list?.reveal(message.id);
     const editor = stage.editors.get(message.id);
     if (!editor?.revert(action)) return false;

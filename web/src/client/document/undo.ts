@@ -70,6 +70,11 @@ export class UndoHistory {
     return this.done.length > 0;
   }
 
+  /** Whether an edit that was asked for at this turn is later than the one that `undo` would take back. */
+  endsBefore(turn: number): boolean {
+    return (this.turns.get(this.done.at(-1) ?? []) ?? 0) < turn;
+  }
+
   get canRedo(): boolean {
     return this.undone.length > 0;
   }
@@ -140,11 +145,15 @@ export class UndoHistory {
         : { ...effect, items };
     };
     const refused = this.undos.filter(({ effects }) => areUnsaved(effects));
-    for (const group of [...this.done, ...refused.map((undo) => undo.group).reverse()])
+    for (const group of [...this.done, ...refused.map((undo) => undo.group).reverse()]) {
+      const previous = history.done.at(-1);
       history.record(
         group.map(savedPart).filter(({ items }) => items.length > 0),
         false,
       );
+      const heir = history.done.at(-1);
+      if (heir && heir !== previous) history.turns.set(heir, this.turns.get(group) ?? 0);
+    }
     return history;
   }
 
