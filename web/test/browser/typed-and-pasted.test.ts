@@ -12,6 +12,12 @@ const TYPED: [typed: string, stored?: string][] = [
   ["длина*ширина*высота"],
   ["a *b `c*d` e", "a *b {code:c*d} e"],
   ["这是**重点**", "这是{bold:重点}"],
+  ["int *a,*b; char **c,**d; f(*args,**kw) g(x, *args,**kw)"],
+  ["grep '.*foo.*' -name '*bar*' logs-*-prod-* q=*:*"],
+  ["OnCalendar=*-*-* C:\\*\\logs\\*.txt"],
+  ["at *-*-* in *-prod-* or *a*b"],
+  ["(*a*), *b.* **c *d***", "({italic:a}), {italic:b.} {bold:c }{bold italic:d}"],
+  ["好，*重点*是", "好，{italic:重点}是"],
 ];
 
 test("Markdown rules leave typed code alone", async () => {
@@ -69,11 +75,41 @@ test("a dash where a long paragraph wraps early starts no list", async () => {
     .toBe("edge - !next");
 });
 
+test("an address that is cut and pasted keeps its line's end, its tick and its space", async () => {
+  const { bob } = await bobComposes();
+  const address = `${new URL(bob.page.url()).origin}/graph`;
+  const shows = (...lines: string[]) => expect.poll(() => linesOn(bob)).toEqual(lines);
+  await bob.type(`${address} `);
+  await bob.press("Control+a", "Control+x", "Control+v");
+  await shows(`${address} `);
+  await bob.press("Backspace", "Enter", "Control+a", "Control+x", "Control+v");
+  await shows(address, "");
+  await bob.press("Control+a", "Backspace");
+  await bob.type(`[x] ${address}`);
+  await bob.press("Control+a", "Control+c", "Control+End", "Enter", "Enter", "Control+v");
+  await shows(`check+ ${address}`, `check+ ${address}`);
+});
+
+test("a line of code that is copied keeps the styles of its words", async () => {
+  const { bob, conversation } = await bobComposes();
+  await bob.type("``` a ");
+  await bob.press("Control+b", "b", "Control+a", "Control+c", "Control+Enter", "Control+v");
+  await expect.poll(() => markup(conversation, 1)).toBe("{code:\n}a {bold:b}");
+});
+
 const wordItem = (mark: string, text: string) =>
   `<p style='mso-list:l0 level1 lfo1'><span style='mso-list:Ignore'>${mark}<span>&nbsp;</span></span>${text}</p>`;
 const inCell = (html: string) => `<table><tr><td>a<td>${html}<td>z</table>`;
 
-const PASTED: [html: string, lines: string[]][] = [
+const PASTED: [html: string, lines: string[], text?: string][] = [
+  // As Firefox copies them, with nothing of what the page's style sheets say.
+  ["<div class=log>  a  b\n\n  <b>c</b>\td</div>", ["  a  b", "", "  c\td"], "  a  b\n\n  c\td"],
+  ["<pre><i class=line>a</i><i class=line>  b</i></pre>", ["code a", "code   b"], "a\r\n  b"],
+  ["<table><tr><td>1<td>a:<tr><td>2<td>  b</table>", ["1 | a:", "2 |   b"], "1\ta:\n2\t  b"],
+  ["<p>a\n  b</p><ul>\n  <li>\n    c</ul>", ["a b", "bullet c"], "a b\n\n    c"],
+  // The plain text of mail may be wrapped, and that of a flex row has a line for each box.
+  ["<p>a b</p>", ["a b"], "a\nb"],
+  ['<div><p style="display:flex;gap:1em"><b>a</b><b>b</b></p></div>', ["a b"], "a\nb"],
   [
     "<table><tr><td rowspan=3>a<td rowspan=2>b<td>c<tr><td>d<tr><td>e<td>f</table>",
     ["a | b | c", "| | d", "| e | f"],
@@ -155,8 +191,8 @@ test("pasted tables, lists and formulas keep their meaning", async () => {
     );
     await bob.press("Control+Enter");
   };
-  for (const [index, [html, lines]] of PASTED.entries()) {
-    await paste(html);
+  for (const [index, [html, lines, text]] of PASTED.entries()) {
+    await paste(html, text);
     expect.soft(await linesOn(bob, index), html).toEqual(lines);
   }
 

@@ -16,6 +16,7 @@ import {
 } from "./html-styles";
 import { columnSpanOf, columnsMergedBefore } from "./html-tables";
 import { Numbering } from "./numbering";
+import { PlainCopy, shownSpaces } from "./plain-copy";
 import {
   isList,
   type LineAttrs,
@@ -59,6 +60,8 @@ interface Context {
   readonly lists: number;
   readonly numbers?: ReadonlyMap<Element, number>;
   readonly keepSpaces: boolean;
+  /** Whether this was copied from a message. The styles in other code only colour its syntax. */
+  readonly isOwn?: boolean;
   /** A table's row is one line, whatever its cells hold. */
   readonly inCell: boolean;
   readonly parting?: ReturnType<typeof partingOf>;
@@ -73,11 +76,17 @@ export interface Pasted {
   readonly origin: string | undefined;
 }
 
-export function readHtml(html: string): Pasted {
+/** `text` is the plain text that was copied with it. */
+export function readHtml(html: string, text = ""): Pasted {
   // A template keeps a fragment's spaces and stray rows, and neither loads nor runs anything.
   const page = new DOMParser().parseFromString(`<template>${html}`, "text/html");
   const root = page.querySelector("template")?.content ?? page.body;
-  const reader = new Reader(classStylesIn(root));
+  // Chromium and Safari write what the style sheets say into each outermost element.
+  const lacksStyles = [...root.childNodes].some((it) =>
+    it instanceof Element ? !it.matches("[style], meta, style, br") : isLaidOut(it),
+  );
+  const plain = new PlainCopy(lacksStyles && !root.querySelector(OWN_LINE) ? text : "");
+  const reader = new Reader(classStylesIn(root), plain);
   reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
@@ -101,6 +110,8 @@ class Reader implements Pasted {
   private space: EditorNode | undefined;
   /** Whether it counts anyway, because what was copied is a piece of a line and ends there. */
   private edgeSpace = false;
+  /** The white space that was collapsed since the last word or block, as the HTML has it. */
+  private written = "";
   private hasBlocks = false;
   /** An item that has begun, and has no line yet. */
   private item: LineAttrs | undefined;
@@ -110,10 +121,14 @@ class Reader implements Pasted {
   /** In a cell's code: whether a line has begun, and whether it has ended. */
   private cellCode: "none" | "open" | "ended" = "none";
 
-  constructor(private readonly classStyles: ClassStyles) {}
+  constructor(
+    private readonly classStyles: ClassStyles,
+    private readonly plain: PlainCopy,
+  ) {}
 
   children(parent: Node, context: Context): void {
     const { parting } = context;
+    if (parting) this.plain.abandon();
     let last: Node | undefined;
     let lastShown: Node | undefined;
     for (const child of parent.childNodes) {
@@ -125,7 +140,7 @@ class Reader implements Pasted {
         lastShown = child;
       }
       last = child;
-      if (child instanceof Text) this.text(inUnicode(child.data, context.font), context);
+      if (child instanceof Text) this.text(inUnicode(child.data, context.font), context, true);
       else if (child instanceof HTMLElement) this.element(child, context);
       else if (child instanceof MathMLElement) this.text(formulaText(child), context);
     }
@@ -171,6 +186,7 @@ class Reader implements Pasted {
     this.content = [];
     this.space = undefined;
     this.edgeSpace = false;
+    this.written = "";
     this.hasBlocks = true;
   }
 
@@ -249,6 +265,7 @@ class Reader implements Pasted {
       this.text(" | ".repeat(count), { ...row, keepSpaces: false });
     };
     bars(merged + (cell.previousElementSibling ? 1 : 0));
+    this.written = "";
     this.children(cell, { ...context, inCell: true });
     bars(columnSpanOf(cell) - 1);
   }
@@ -270,7 +287,7 @@ class Reader implements Pasted {
   }
 
   private script(element: HTMLElement, context: Context, script: Script): void {
-    const inner = new Reader(this.classStyles);
+    const inner = new Reader(this.classStyles, this.plain);
     inner.children(element, context);
     inner.finish();
     const pieces = inner.lines.flatMap((line) => line.children);
@@ -284,6 +301,7 @@ class Reader implements Pasted {
   private picture(description: string, context: Context): void {
     const isEmoji = EMOJI.test(description);
     const { hasText } = this;
+    this.plain.pass(description);
     this.text(description, context);
     this.hasText = hasText || isEmoji;
     this.hasPictures ||= !isEmoji;
@@ -299,16 +317,41 @@ class Reader implements Pasted {
     if (attrs) this.add(schema.nodes.file.create(attrs, null, context.marks), context);
   }
 
-  private text(text: string, context: Context): void {
-    const marks = context.attrs.line === "code" ? [] : context.marks;
-    const parts = text.split(context.keepSpaces ? /\r\n?|\n/ : /[ \t\r\n\f]+/);
+  /** `isCopied` says that it is the page's own text, which the plain text has too. */
+  private text(text: string, context: Context, isCopied = false): void {
+    const marks = context.attrs.line === "code" && !context.isOwn ? [] : context.marks;
+    const parts = text.split(context.keepSpaces ? /(\r\n?|\n)/ : /([ \t\r\n\f]+)/);
+    const isOneLine = !/[\r\n]/.test(text);
     parts.forEach((part, i) => {
-      if (i > 0 && context.keepSpaces && !context.inCell) this.endLine(context.attrs);
-      else if (i > 0 && context.keepSpaces) this.breakInCell(context);
-      else if (i > 0) this.gap(context, !/[\r\n]/.test(text));
-      if (part) this.add(schema.text(part, marks), context);
+      if (i % 2 === 0) {
+        if (!part) return;
+        const startsNode = i === (parts[0] ? 0 : 2);
+        const spaces = isCopied ? this.followPlain(part, startsNode, context) : "";
+        this.add(schema.text(spaces + part, marks), context);
+      } else if (!context.keepSpaces) {
+        this.written += part;
+        this.gap(context, isOneLine);
+      } else if (context.inCell) this.breakInCell(context);
+      else this.endLine(context.attrs);
     });
     this.hasText ||= text.trim() !== "";
+  }
+
+  /** Ends the line before these words if a style sheet did. Returns the spaces that one kept there. */
+  private followPlain(words: string, startsNode: boolean, context: Context): string {
+    const { written } = this;
+    const { attrs, inCell, lists } = context;
+    const shown = this.plain.pass(words);
+    if (shown === undefined) {
+      this.plain.abandon();
+      return "";
+    }
+    const mayBreak = !inCell && this.content.length > 0 && (startsNode || written.includes("\n"));
+    if (mayBreak) for (const blank of shown) if (blank === "\n") this.endLine(attrs);
+    if (written === " " && shown === " ") return "";
+    const spaces = shownSpaces(written, shown, lists + (attrs.line === "quote" ? 1 : 0));
+    if (spaces && spaces === shown) this.space = undefined;
+    return spaces;
   }
 
   /** A line break in the source is only its layout, so it never counts at an edge. */
@@ -325,6 +368,7 @@ class Reader implements Pasted {
     if (this.space && (this.content.length > 0 || this.edgeSpace)) this.content.push(this.space);
     this.space = undefined;
     this.edgeSpace = false;
+    this.written = "";
     this.content.push(node);
   }
 }
@@ -344,6 +388,7 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
     inCell: outer.inCell,
+    isOwn: outer.isOwn === true || element.matches(OWN_LINE),
     parting: partingOf(style, (line ?? outer.attrs.line) === "code", marks),
   };
 }

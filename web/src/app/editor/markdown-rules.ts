@@ -21,8 +21,8 @@ import {
 
 /** Marks a transaction that only shows others' changes. */
 export const OTHERS = "others";
-/** Marks a rule that was wrong if the word goes on, as in `_private_name`. */
-const ENDS_WORD = "endsWord";
+/** A pattern for the next key, if that would show a rule to have been wrong, as in `_private_name`. */
+const WRONG_BEFORE = "wrongBefore";
 const MARKS_LINE = "marksLine";
 
 type Handler = (
@@ -95,6 +95,25 @@ function lineRule(pattern: RegExp, attrs: Partial<LineAttrs>): InputRule {
 /** Emphasis does not begin or end so, but `count(*) or sum(*)` and `*.c,*.h` do. */
 const UNLIKE_WORDS = /^([)\]},;/]|\.(?!\.))|[([{/]$/;
 
+/** These scripts have no space before a word, or before its ending. */
+const UNSPACED = String.raw`[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}]`;
+const SPACED_LETTER = new RegExp(String.raw`^(?!${UNSPACED})[\p{L}\p{N}_]`, "u");
+const BOLD = new RegExp(
+  String.raw`(?:(?<![\p{L}\p{M}\p{N}_*/])|(?<=${UNSPACED}))(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$`,
+  "u",
+);
+
+/** After any other sign of ASCII, an asterisk is a wildcard or an operator, as in `.*` and `f(*args`. */
+const ITALIC =
+  /(?<=(?:^|\s|[^\p{ASCII}\p{L}\p{M}\p{N}])(?:[([]|~~)*)(\*)([^*\s:=|\\_-](?:[^*]*[^*\s=|\\_-])?)\*$/u;
+
+/** The keys that make code of it, as in `*a*b` and `*args,**kw`. */
+function wrongBefore(opening: string, text: string): RegExp | undefined {
+  if (opening === "_") return /^[\p{L}\p{N}_]/u;
+  if (opening.startsWith("*") && text.endsWith(",")) return /^[\w*]/;
+  return opening === "*" ? SPACED_LETTER : undefined;
+}
+
 /** The pattern's groups are the opening delimiter and the text. Only delimiters are deleted. */
 function styleRule(pattern: RegExp, style: TextStyle): InputRule {
   return rule(pattern, (state, [, opening = "", text = ""], start, end) => {
@@ -105,7 +124,7 @@ function styleRule(pattern: RegExp, style: TextStyle): InputRule {
     if ((isCode && style !== "code") || inAddress) return null;
     const type = schema.marks[style];
     const tr = state.tr.addMark(from, to, type.create()).delete(to, end).delete(start, from);
-    return tr.removeStoredMark(type).setMeta(ENDS_WORD, opening === "_");
+    return tr.removeStoredMark(type).setMeta(WRONG_BEFORE, wrongBefore(opening, text));
   });
 }
 
@@ -201,12 +220,8 @@ const rules = inputRules({
     lineRule(/^``` $/, { line: "code" }),
     codeAfterFence,
     closingFence,
-    // Some scripts have no space before a word.
-    styleRule(
-      /(?:(?<![\p{L}\p{M}\p{N}_*/])|(?<=[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}]))(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$/u,
-      "bold",
-    ),
-    styleRule(/(?<![\p{L}\p{M}\p{N}_*/)\]])(\*)([^*\s](?:[^*]*[^*\s])?)\*$/u, "italic"),
+    styleRule(BOLD, "bold"),
+    styleRule(ITALIC, "italic"),
     styleRule(/(?<=^|[\s(])(_)([^_\s](?:[^_]*[^_\s])?)_$/, "italic"),
     styleRule(/(?<!~)(~~)([^~\s](?:[^~]*[^~\s])?)~~$/, "strike"),
     styleRule(/(?<!`)(`)([^`]+)`$/, "code"),
@@ -240,8 +255,8 @@ export function markdownTyping(undo: () => void): Plugin[] {
     props: {
       handleKeyDown: keydownHandler({ Backspace: takeBack, "Shift-Backspace": takeBack }),
       handleTextInput(view, _from, _to, text, typed) {
-        const goesOn = !view.composing && /^[\p{L}\p{N}_]/u.test(text);
-        if (goesOn && lastRule.getState(view.state)?.getMeta(ENDS_WORD)) {
+        const wrong = lastRule.getState(view.state)?.getMeta(WRONG_BEFORE) as RegExp | undefined;
+        if (!view.composing && wrong?.test(text)) {
           undo();
           view.dispatch(view.state.tr.insertText(text).scrollIntoView());
         } else {

@@ -8,7 +8,7 @@ import { insertLines } from "./insert-lines";
 import { pasteAddress } from "./link-commands";
 import { addressIn, isAddress, isShortened } from "./links";
 import { BRINGS_MENTIONS } from "./mention-edits";
-import { lineAfter, lineAttrs, replyOf, schema, fileIn } from "./schema";
+import { lineAfter, lineAttrs, PLAIN_LINE, replyOf, schema, fileIn } from "./schema";
 
 const ONLY_TEXT = "Pictures inside a page are left out. Copy a picture by itself, or attach it.";
 const FOREIGN_FILE = "Files of another conversation are left out. Download and attach them.";
@@ -54,7 +54,9 @@ export function pasting(around: Target): Plugin {
         }
         const { state } = view;
         const text = textOf(clipboardData).trim();
-        const isOnlyAddress = isAddress(text) && !isShortened(text) && !hasAtoms(clipboardData);
+        const isBlank = state.selection.$from.parent.content.size === 0;
+        const isOnlyAddress =
+          isAddress(text) && !isShortened(text) && !hasMoreThanWords(clipboardData, isBlank);
         if (isOnlyAddress && !asText && !isInCode(state.tr))
           return pasteAddress(text)(state, view.dispatch);
         insert(view, state.tr, clipboardData, asText);
@@ -117,10 +119,23 @@ function withOwnFiles(lines: Node[], data: DataTransfer, around: Target): Node[]
     : [];
 }
 
+/** Whether it was copied from a message with atoms, blanks at its ends, or a style for a line. */
+function hasMoreThanWords(data: DataTransfer, mayStyleLine: boolean): boolean {
+  if (!isOwn(data)) return false;
+  const { lines } = readHtml(data.getData("text/html"));
+  const hasMore = (line: Node) =>
+    line.textContent !== line.textContent.trim() ||
+    (mayStyleLine && !line.hasMarkup(schema.nodes.line, PLAIN_LINE));
+  return hasAtoms(data) || lines.length > 1 || lines.some(hasMore);
+}
+
+function isOwn(data: DataTransfer): boolean {
+  return data.getData("text/html").includes(" data-lattice");
+}
+
 /** Whether it was copied from a message with files or inline replies, which its plain text lacks. */
 function hasAtoms(data: DataTransfer): boolean {
-  const html = data.getData("text/html");
-  return html.includes(" data-lattice") && / data-(file|reply)=/.test(html);
+  return isOwn(data) && / data-(file|reply)=/.test(data.getData("text/html"));
 }
 
 function textOf(data: DataTransfer): string {
@@ -137,7 +152,7 @@ function linesOf(data: DataTransfer, tr: Transaction, asText: boolean): Node[] {
   const inCodeBlock = lineAttrs(tr.selection.$from.parent).line === "code";
   if (inCodeBlock && hasAtoms(data)) return unstyled(readHtml(data.getData("text/html")).lines, tr);
   const html = text && (asText || inCodeBlock) ? "" : data.getData("text/html");
-  const { lines, hasPictures, hasText } = readHtml(html);
+  const { lines, hasPictures, hasText } = readHtml(html, text);
   const leavesOut = hasPictures || (!hasText && (data.files.length > 0 || (html !== "" && !text)));
   if (leavesOut) toast(ONLY_TEXT);
   if (hasText) return lines;
