@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.lattice.domain.members.Fence;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.BackupFile;
@@ -40,6 +42,9 @@ public final class RestoreCommand extends DomainCommand {
 
   private boolean mayHaveGrown;
 
+  /** By this node's map and the backup's. Others may have been added since. */
+  private final Set<Integer> addedNodes = new TreeSet<>();
+
   @Override
   int run(NodeConfig config) throws IOException {
     if (config.index() >= ShardMap.SEATS) {
@@ -50,6 +55,7 @@ public final class RestoreCommand extends DomainCommand {
     requireStopped(config, new DomainNodes(config));
     if (map.isPresent()) {
       requireRootStopped(map.get());
+      addedNodes.addAll(addedIn(map.get()));
     }
     mayHaveGrown =
         map.filter(ShardMap::hasGrown).isPresent()
@@ -61,7 +67,9 @@ public final class RestoreCommand extends DomainCommand {
               config, backups.open(files), keepTokens, backedUp -> heed(backedUp, map, config));
       restored.aside().ifPresent(aside -> out().println("The old data is in " + aside));
       restored.unreadable().forEach(aside -> out().println("Cannot read the old data in " + aside));
-      map.ifPresent(this::nameOldDataElsewhere);
+      if (mayHaveGrown) {
+        nameOldDataElsewhere(map);
+      }
       if (restored.upgraded()) {
         out().println("This finishes the upgrade: restore and run every node with this release.");
       }
@@ -105,13 +113,16 @@ public final class RestoreCommand extends DomainCommand {
     DomainNodes nodes = new DomainNodes(config);
     nodes.add(backedUp);
     requireStopped(config, nodes);
-    List<Integer> added =
-        backedUp.members().stream()
-            .map(member -> member.getNode())
-            .filter(node -> node >= ShardMap.SEATS)
-            .toList();
+    addedNodes.addAll(addedIn(backedUp));
     // The root may have moved to any of them since.
-    requireOff(added, "may have");
+    requireOff(addedIn(backedUp), "may have");
+  }
+
+  private static List<Integer> addedIn(ShardMap map) {
+    return map.members().stream()
+        .map(member -> member.getNode())
+        .filter(node -> node >= ShardMap.SEATS)
+        .toList();
   }
 
   /** A map of another origin is that of a restore, which has dealt with those nodes. */
@@ -132,19 +143,25 @@ public final class RestoreCommand extends DomainCommand {
   private void requireOff(List<Integer> added, String have) throws IOException {
     if (added.size() > 1 && !othersAreOff) {
       throw new IOException(
-          "nodes %s %s the root, and would carry on as a second domain. Stop them and move their data folders away, then repeat this with --others-are-off"
+          "nodes %s %s the root, and would carry on as a second domain. Stop them and move their data folders away, but keep those. Then repeat this with --others-are-off"
               .formatted(added, have));
     }
   }
 
-  private void nameOldDataElsewhere(ShardMap map) {
-    for (ShardMap.Shard shard : map.shards()) {
+  /** No map shows which shards have moved since, or which of nodes 0 to 2 have lost their data. */
+  private void nameOldDataElsewhere(Optional<ShardMap> own) {
+    for (ShardMap.Shard shard : own.map(ShardMap::shards).orElse(List.of())) {
       if (shard.nodes().stream().allMatch(node -> node >= ShardMap.SEATS)) {
         out()
             .printf(
-                "Only nodes %s have the old data of shard %d. For its removals to count, copy one's data folder into this one as set-aside-NAME, and restore again.%n",
-                shard.nodes(), shard.number());
+                "Only nodes %s have the old data of shard %d.%n", shard.nodes(), shard.number());
       }
     }
+    out()
+        .printf(
+            "%s may have old data that nodes 0, 1 and 2 lack. For its removals to count, copy their data folders into this one, each as set-aside-NAME, and restore again before you start.%n",
+            addedNodes.isEmpty()
+                ? "Any added nodes"
+                : "Nodes " + addedNodes + ", and any added later,");
   }
 }
