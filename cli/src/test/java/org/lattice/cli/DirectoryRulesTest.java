@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -324,6 +325,30 @@ class DirectoryRulesTest {
           .until(() -> sibling.fileAfter(after), Optional::isPresent)
           .ifPresent(file -> newcomer.offer(file, () -> {}));
       await().atMost(User.PATIENCE).until(() -> !hears("b"));
+      assertThat(sibling.receipt()).as("its file may be from before a restore").isEmpty();
+    }
+  }
+
+  @Test
+  void aSiblingsFetchCountsOnlyOnceItsFileIsHere() throws IOException {
+    at("a", "keys", "issue", "node0").succeeds();
+    at("a", "keys", "export", "node0", dir.resolve("sibling")).succeeds();
+    var siblings = new KeysFolder(dir.resolve("sibling"));
+    String older = Files.readString(keeper.served());
+    keeper.build();
+    var counted = new CompletableFuture<String>();
+
+    try (var sibling = new DirectoryFollower(siblings, InstantSource.system());
+        var apart = new DirectoryFollower(own, InstantSource.system())) {
+      sibling.start();
+      String receipt =
+          await().atMost(User.PATIENCE).until(sibling::receipt, Optional::isPresent).orElseThrow();
+      apart.offer(older, () -> {});
+      apart.confirm(receipt, () -> counted.complete("with the older file"));
+      apart.offer(sibling.fileAfter(0).orElseThrow(), () -> {});
+      apart.confirm(receipt, () -> counted.complete("with the fetched file"));
+
+      assertThat(counted).succeedsWithin(User.PATIENCE).isEqualTo("with the fetched file");
     }
   }
 

@@ -13,7 +13,9 @@ import org.lattice.platform.Siblings;
 
 /**
  * A node that cannot fetch the federation's directory asks its siblings for a later file than it
- * has. A question is that number, and an answer is the keeper's signed file.
+ * has. A question is that number, and an answer is the keeper's signed file. A sibling that has
+ * fetched since its own start also sends a receipt. Only that ends a restore's wait, since a file
+ * may be from before the restore.
  */
 record DirectorySharing(
     Loop loop, int self, Siblings channel, NodeKeys keys, Supplier<ShardMap> maps)
@@ -21,6 +23,7 @@ record DirectorySharing(
   /** In the {@link Mesh}. */
   static final int PART = 99_980;
 
+  private static final String RECEIPT = "fetched ";
   private static final long GAP_NANOS = SECONDS.toNanos(1);
 
   void start() {
@@ -36,8 +39,19 @@ record DirectorySharing(
           .map(text -> text.getBytes(UTF_8))
           .filter(file -> file.length < TcpSiblings.MAX_MESSAGE_BYTES)
           .ifPresent(file -> channel.send(address, file));
+      keys.directory()
+          .receipt()
+          .ifPresent(receipt -> channel.send(address, (RECEIPT + receipt).getBytes(UTF_8)));
     } else {
-      keys.directory().offer(new String(message, UTF_8), keys::reload);
+      take(new String(message, UTF_8));
+    }
+  }
+
+  private void take(String answer) {
+    if (!answer.startsWith(RECEIPT)) {
+      keys.directory().offer(answer, keys::reload);
+    } else if (keys.awaitsDirectory()) {
+      keys.directory().confirm(answer.substring(RECEIPT.length()), keys::directoryFetched);
     }
   }
 

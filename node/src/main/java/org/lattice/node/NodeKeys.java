@@ -172,12 +172,17 @@ public final class NodeKeys {
     }
   }
 
+  boolean awaitsDirectory() {
+    return !fetched;
+  }
+
+  void directoryFetched() {
+    fetched = true;
+    reload();
+  }
+
   void followChanges() {
-    directory.start(
-        () -> {
-          fetched = true;
-          reload();
-        });
+    directory.start(this::directoryFetched);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("keys").daemon().factory())

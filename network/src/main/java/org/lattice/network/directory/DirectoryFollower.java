@@ -3,6 +3,7 @@ package org.lattice.network.directory;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -49,6 +50,10 @@ public final class DirectoryFollower implements AutoCloseable {
   private volatile @Nullable Signed last;
   private volatile long offeredNumber;
   private volatile boolean unreached;
+
+  /** Since this process started. */
+  private volatile boolean everReached;
+
   private volatile List<Problem> doubts = List.of();
   private volatile @Nullable String failure;
 
@@ -128,6 +133,34 @@ public final class DirectoryFollower implements AutoCloseable {
         });
   }
 
+  /** Names the file here, if this process has itself fetched that or an earlier one. Any thread. */
+  public Optional<String> receipt() {
+    return everReached
+        ? Optional.ofNullable(last).map(DirectoryFollower::nameOf)
+        : Optional.empty();
+  }
+
+  /** Runs {@code fetched} if a sibling's {@link #receipt} is for the file here. Any thread. */
+  public void confirm(String receipt, Runnable fetched) {
+    thread.execute(
+        () -> {
+          Signed file = last;
+          try {
+            if (file != null && nameOf(file).equals(receipt)) {
+              take(file); // One that was only recalled has not been checked.
+              fetched.run();
+            }
+          } catch (IOException e) {
+            LOG.debug("The directory that a sibling fetched was not taken", e);
+          }
+        });
+  }
+
+  private static String nameOf(Signed file) {
+    byte[] keeper = file.directory().getKeeper().toByteArray();
+    return Hashing.sha256().hashBytes(keeper) + " " + file.directory().getNumber();
+  }
+
   @Override
   public void close() {
     thread.shutdownNow();
@@ -165,6 +198,7 @@ public final class DirectoryFollower implements AutoCloseable {
         unreached = true;
         fetch(URI.create(now.joined().getUrl()));
         unreached = false;
+        everReached = true;
         var _ = read();
         failure = null;
         fetched.run();
