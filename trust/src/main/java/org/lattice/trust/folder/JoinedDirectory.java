@@ -1,18 +1,16 @@
 package org.lattice.trust.folder;
 
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Files;
-import java.security.cert.X509CRL;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
-import javax.security.auth.x500.X500Principal;
 import org.lattice.trust.proto.DirectoryProto.Directory;
 import org.lattice.trust.proto.DirectoryProto.Joined;
 import org.lattice.trust.proto.DirectoryProto.MemberRoot;
@@ -113,16 +111,14 @@ public record JoinedDirectory(KeysFolder folder) {
     TextFiles.write(folder.fetchedFile(), signed, TextFiles.Access.EVERYONE);
   }
 
-  /** Whether the directory has revocations by this folder's root that its own file lacks. */
+  /** Whether the directory has a list by this folder's root that says more than its own file. */
   public boolean hasMoreOwnRevocations(Joined joined) throws KeysException {
-    Set<BigInteger> revoked = Inventory.revoked(folder).keySet();
-    X500Principal root = folder.root().getSubjectX500Principal();
+    List<X509Certificate> root = List.of(folder.root());
+    var own = folder.revocationLists(root);
     for (ByteString encoded : known(joined).getRevocationListsList()) {
-      X509CRL list = Directories.revocationList(encoded);
-      if (list.getIssuerX500Principal().equals(root)
-          && Stream.ofNullable(list.getRevokedCertificates())
-              .flatMap(Set::stream)
-              .anyMatch(entry -> !revoked.contains(entry.getSerialNumber()))) {
+      if (RevocationList.signedBy(Directories.revocationList(encoded), root)
+          .filter(listed -> own.stream().noneMatch(kept -> kept.includes(listed)))
+          .isPresent()) {
         return true;
       }
     }
