@@ -135,9 +135,16 @@ public final class KeysCommand {
       }
       X509Certificate key =
           issuer(folder).rotate(Duration.ofMinutes(minutes), Duration.ofDays(days));
+      boolean inUse =
+          Inventory.of(folder, Instant.now()).stream()
+              .anyMatch(
+                  item -> item.certificate().equals(key) && item.state() == Inventory.State.IN_USE);
       say(
-          "Signing key %s takes over at %s and is valid until %s."
-              .formatted(Certificates.serial(key), key.getNotBefore().toInstant(), expiry(key)));
+          "Signing key %s takes over %s and is valid until %s."
+              .formatted(
+                  Certificates.serial(key),
+                  inUse ? "now" : "at " + key.getNotBefore().toInstant(),
+                  expiry(key)));
       sayToCopy(folder.signingFile());
     }
   }

@@ -136,18 +136,31 @@ public final class Issuer {
       Instant now = clock.instant();
       List<Credential> keys = keysToKeep(now);
       var holder = new Holder(new Subject(Role.SIGNER, folder.domain()), "signing", List.of());
-      keys.add(issue(holder, KeyPairs.ed25519(), now.plus(delay), lifetime));
+      keys.add(issue(holder, KeyPairs.ed25519(), start(now, delay), lifetime));
       String text = keys.stream().map(Pem::of).collect(joining());
       TextFiles.write(folder.signingFile(), text, Access.OWNER);
       return keys.getLast().certificate();
     }
   }
 
+  /** Peers seal to the key that starts last, so none may start before one that took over early. */
+  private Instant start(Instant now, Duration delay) throws KeysException {
+    Instant wanted = now.plus(delay);
+    if (!Files.exists(folder.signingFile())) {
+      return wanted;
+    }
+    Instant shown = Instant.ofEpochMilli(signingKeys().lastStartShownMillis(now.toEpochMilli()));
+    return shown.isAfter(now) ? Comparators.max(wanted, shown) : wanted;
+  }
+
+  private SigningKeys signingKeys() throws KeysException {
+    return SigningKeys.read(folder, new RootTrust(folder.roots()));
+  }
+
   private List<Credential> keysToKeep(Instant now) throws KeysException {
     List<Credential> kept = new ArrayList<>();
     if (Files.exists(folder.signingFile())) {
-      var trust = new RootTrust(folder.roots());
-      Signer inUse = SigningKeys.read(folder, trust).inUse(now.toEpochMilli()).signer();
+      Signer inUse = signingKeys().inUse(now.toEpochMilli()).signer();
       for (Credential key : Pem.readCredentials(folder.signingFile())) {
         X509Certificate certificate = key.certificate();
         if (certificate.equals(inUse.certificate())

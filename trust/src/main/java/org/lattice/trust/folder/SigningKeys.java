@@ -34,9 +34,9 @@ record SigningKeys(List<OwnKey> newestFirst, Trust trust) {
   }
 
   /**
-   * The newest valid key whose start has come; failing that, the valid one that starts soonest.
-   * With none valid, the newest, so that peers can say what is wrong with it. A revoked key is used
-   * only if all are, since a slow clock would think that it still counts.
+   * The newest valid key whose start has come; failing that, the newest of the valid ones that
+   * start soonest. With none valid, the newest, so that peers can say what is wrong with it. A
+   * revoked key is used only if all are, since a slow clock would think that it still counts.
    */
   OwnKey inUse(long nowMillis) {
     OwnKey best = null;
@@ -48,10 +48,20 @@ record SigningKeys(List<OwnKey> newestFirst, Trust trust) {
       if (valid && key.signer().notBeforeMillis() <= nowMillis) {
         return key;
       }
-      if (valid || best == null) {
+      if (best == null
+          || (valid
+              && (key.signer().notBeforeMillis() < best.signer().notBeforeMillis()
+                  || !trust.vouches(best.signer(), nowMillis)))) {
         best = key;
       }
     }
     return best != null ? best : newestFirst.getFirst();
+  }
+
+  /** The latest start of a key that peers may have met. */
+  long lastStartShownMillis(long nowMillis) {
+    Signer current = inUse(nowMillis).signer();
+    boolean valid = trust.vouches(current, nowMillis) && !trust.isRevoked(current);
+    return (valid ? current : newestFirst.getFirst().signer()).notBeforeMillis();
   }
 }

@@ -90,6 +90,26 @@ class FileKeyringTest {
     assertThat(sender.open(B, seal(receiver, A))).isInstanceOf(Opened.Payload.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatTookOverEarlyIsReplacedByANewerOne(boolean revoked) throws Exception {
+    now = now.plus(Issuer.DEFAULT_LIFETIME);
+    issuer().rotate(HOUR, YEAR);
+    a.reload();
+    Signer early = a.own();
+    if (revoked) {
+      issuer().revoke(List.of(early.certificate()), now);
+    }
+
+    var replacement = issuer().rotate(Duration.ZERO, YEAR);
+    a.reload();
+
+    assertThat(a.own().certificate()).isEqualTo(replacement);
+    assertThat(b.oldestFirst().compare(early, a.own())).isNegative();
+    now = now.plus(HOUR);
+    assertThat(a.own().certificate()).isEqualTo(replacement);
+  }
+
   @Test
   void retiredKeysAreDroppedAndStillVouchForTheirTime() throws Exception {
     Signer first = a.own();
