@@ -1,8 +1,10 @@
 package org.lattice.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpRequest;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.admin.AccountTokens;
+import org.lattice.domain.proto.BackupProto.Moment;
+import org.lattice.domain.proto.BackupProto.ShardMoment;
 import org.lattice.node.http.Json;
 import org.lattice.node.launch.LocalNode;
 
@@ -195,6 +199,21 @@ class AdminAccessTest extends OperationsFixture {
     assertThat(Files.readString(node.process().log()))
         .contains("A backup broke off: the admin secret has been replaced");
     on(0, "backup", dir.resolve("after-the-break")).succeeds();
+  }
+
+  @Test
+  void theChangesSinceABackupOfTheMostShardsCanBeAskedFor() throws Exception {
+    var shard = ShardMoment.newBuilder().setEraId(Long.MAX_VALUE).setIndex(1L << 50);
+    Moment.Builder moment = Moment.newBuilder();
+    for (long number = 0; number < 256; number++) {
+      moment.addShards(shard.setFrom(number << 24));
+    }
+    byte[] since = moment.build().toByteArray();
+    var backup = new ByteArrayOutputStream();
+
+    alpha.admin().backup(Base64.getUrlEncoder().withoutPadding().encodeToString(since), backup);
+
+    assertThat(backup.toString(US_ASCII)).startsWith("lattice backup");
   }
 
   @Test

@@ -34,9 +34,10 @@ public final class AdminApi {
     var control = new ControlCalls(node);
     var splits = new SplitCalls(node);
     var members = new MemberCalls(node);
+    var secret = new SecretFile(node.config().paths().adminSecret());
+    var backup = new BackupCall(node, secret);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
-    var secret = new SecretFile(node.config().paths().adminSecret());
     new AdminApi(router, new Guard(node.loop(), List.of(secret)))
         .addAnywhere("GET", "/admin/status", _ -> problems.status().thenApply(Response::json))
         .add("GET", "/admin/accounts", accounts::list, "after", "limit")
@@ -66,7 +67,8 @@ public final class AdminApi {
         .addAnywhere("POST", "/admin/history", conversations::history)
         .addAnywhere("GET", "/admin/content", conversations::content, "conversation")
         .addAnywhere("GET", "/admin/export", conversations::export, "conversation")
-        .add("GET", "/admin/backup", new BackupCall(node, secret), "since")
+        .add("GET", "/admin/backup", backup, "since")
+        .add("POST", "/admin/backup", backup)
         .addAnywhere("POST", "/admin/found", _ -> control.found())
         .addAnywhere("POST", "/admin/step-down", _ -> control.stepDown())
         .addAnywhere("POST", "/admin/proceed-without", control::proceedWithout, "node")

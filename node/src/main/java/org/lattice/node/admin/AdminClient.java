@@ -67,6 +67,9 @@ import tools.jackson.databind.JsonNode;
  * is answered from that node's own state.
  */
 public final class AdminClient {
+  /** A node reads 4,096 bytes of a request's first line. */
+  private static final int MOST_QUERY_BYTES = 4060;
+
   private static final Timeout QUICK = Timeout.ofSeconds(5);
   private static final Timeout PATIENT = Timeout.ofMinutes(10);
   private static final int MOST_CONNECTIONS = 1024;
@@ -284,8 +287,12 @@ public final class AdminClient {
 
   /** The same, without what has not changed since the moment of an earlier one. */
   public void backup(String since, OutputStream out) throws IOException {
-    String query = since.isEmpty() ? "" : "?since=" + since;
-    download(execute(request("/admin/backup" + query)), out, AdminClient::transferBackup);
+    // Release 0.4.0 reads it only from the query.
+    ClassicHttpRequest request =
+        since.length() > MOST_QUERY_BYTES
+            ? post("/admin/backup", since)
+            : request("/admin/backup" + (since.isEmpty() ? "" : "?since=" + since));
+    download(execute(request), out, AdminClient::transferBackup);
   }
 
   private static void transferBackup(InputStream in, OutputStream out) throws IOException {

@@ -55,8 +55,10 @@ final class BackupCall implements Router.Handler {
   }
 
   private static Moment since(Request request) {
+    String since =
+        request.method().equals("POST") ? request.json(String.class) : request.query("since", "");
     try {
-      return Moment.parseFrom(Base64.getUrlDecoder().decode(request.query("since", "")));
+      return Moment.parseFrom(Base64.getUrlDecoder().decode(since));
     } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
       throw HttpException.badRequest("That is not the moment of a backup.");
     }
