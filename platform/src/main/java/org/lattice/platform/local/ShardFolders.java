@@ -110,8 +110,13 @@ public final class ShardFolders {
     }
   }
 
-  /** Deletes those that have neither a log nor a store. None may be open. */
+  /** Deletes unfinished forks, and those that have neither a log nor a store. None may be open. */
   public void prune() throws IOException {
+    if (Files.isDirectory(folder)) {
+      MoreFiles.listFiles(folder).stream()
+          .filter(file -> file.toString().endsWith(MachineMemory.UNFINISHED))
+          .forEach(ShardFolders::discard);
+    }
     for (int shard : stored()) {
       boolean empty = true;
       for (String part : PARTS) {
@@ -173,11 +178,20 @@ public final class ShardFolders {
       try (DataFolder made = DataFolder.openUnfinished(staged)) {
         prepare.accept(made.storage());
       }
-      boolean named = name(staged, target);
-      delete(staged);
-      return named;
+      return name(staged, target);
     } catch (IOException e) {
       throw StorageException.unavailable("cannot make " + target + ": " + e.getMessage(), e);
+    } finally {
+      discard(staged);
+    }
+  }
+
+  /** Its links would keep the parent's files, and the fork may never be repeated. */
+  private static void discard(Path staged) {
+    try {
+      delete(staged);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {} until the next start: {}", staged, e.getMessage());
     }
   }
 

@@ -6,11 +6,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 
 class ShardFoldersTest {
+  @Test
+  void aStartDeletesTheFolderOfAForkThatWasCutShort(@TempDir Path root) throws IOException {
+    Path staged = root.resolve("shards/1.unfinished");
+    Files.createFile(Files.createDirectories(staged.resolve("store")).resolve("1.sst"));
+
+    new ShardFolders(root).prune();
+
+    assertThat(staged).doesNotExist();
+  }
+
+  @Test
+  void aForkThatFailsLeavesNoFolder(@TempDir Path root) throws IOException {
+    ShardFolders folders = new ShardFolders(root);
+    try (DataFolder parent = folders.open(1, Runnable::run)) {
+      parent.storage().store().open();
+      Consumer<Storage> failing =
+          _ -> {
+            throw StorageException.unavailable("the disk is full", new IOException());
+          };
+
+      assertThatThrownBy(() -> folders.fork(parent, 2, failing)).hasMessage("the disk is full");
+    }
+
+    assertThat(root.resolve("shards/2.unfinished")).doesNotExist();
+  }
+
   @Test
   void aFolderThatCannotBeMadeFailsOnlyItsFilesAndOnlyUntilItCan(@TempDir Path root)
       throws IOException {
