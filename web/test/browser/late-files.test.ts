@@ -60,6 +60,16 @@ test("undo cancels an upload in its turn, and redo begins it again", async () =>
   await becomes("one[a]");
 });
 
+test("a file is not deleted with the word beside it", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await bob.type("one");
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.type("two");
+  await bob.press("Control+Backspace", "Control+Home", "Control+Delete", "!");
+  await becomes("![a]");
+});
+
 test("files stand in the order in which they were attached, however they arrive", async () => {
   const { bob, arrive, becomes } = await bobAttaches();
   for (const name of "123") await attachNamed(bob, name);

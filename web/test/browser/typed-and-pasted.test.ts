@@ -97,6 +97,29 @@ test("a line of code that is copied keeps the styles of its words", async () => 
   await expect.poll(() => markup(conversation, 1)).toBe("{code:\n}a {bold:b}");
 });
 
+test("a paste that comes with a move of the caret, as a middle click's does, spares what was selected", async () => {
+  const { bob, becomes } = await neighbours("one two");
+  await bob.point(0, "one", "select");
+  await bob.editor(0).evaluate((editor) => {
+    getSelection()?.collapse(editor.firstChild, 1);
+    const clipboardData = new DataTransfer();
+    clipboardData.setData("text/plain", "!");
+    editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+  });
+  await becomes("one two!");
+});
+
+test.each(["Delete", "Control+x"])(
+  "%s joins lines from where a long one wraps early",
+  async (key) => {
+    const [start, rest] = [`${"word ".repeat(399)}edge `, `next ${"more ".repeat(3000)}`];
+    const { bob, message } = await neighbours(`${start}${rest}\nend`);
+    await bob.point(0, "next");
+    await bob.press("Home", "Shift+Control+End", "Shift+ArrowLeft", key);
+    await expect.poll(() => message.text.slice(start.length - 5, start.length + 5)).toBe("edge d");
+  },
+);
+
 const wordItem = (mark: string, text: string) =>
   `<p style='mso-list:l0 level1 lfo1'><span style='mso-list:Ignore'>${mark}<span>&nbsp;</span></span>${text}</p>`;
 const inCell = (html: string) => `<table><tr><td>a<td>${html}<td>z</table>`;

@@ -21,6 +21,7 @@ import { AddressEdits } from "./address-edits";
 import { mendLink } from "./address-links";
 import { CodeFolding } from "./code-folding";
 import { copying } from "./copying";
+import { deleteWordUpToFile, settleSelection } from "./deleting";
 import type { Action } from "./formats";
 import { holdSelection } from "./held-selection";
 import { actionKeys, editingKeys, keepCaretOutOfFile } from "./keys";
@@ -56,6 +57,9 @@ const LARGE_MESSAGE_ITEMS = 10_000;
 const FAR_LINES_MS = 700;
 const FAR_LINES_REST_PER_WORK = 10;
 const JUMPS = /^(Home|End|PageUp|PageDown)$/;
+
+/** The keys whose commands delete what is selected. */
+const DELETES = /^(Backspace|Delete|Enter)$/;
 
 /** ProseMirror reads a composition's last change from the page within this long of its end. */
 const COMPOSITION_END_MS = 30;
@@ -177,6 +181,8 @@ export class MessageEditor {
           focusin: (view, event) => {
             if (this.pressed?.key !== "Tab") keepCaretOutOfFile(view, event);
           },
+          cut: settleSelection,
+          paste: settleSelection,
           compositionstart: (view) => {
             this.hasComposed = false;
             clearForComposition(view);
@@ -188,6 +194,7 @@ export class MessageEditor {
           beforeinput: (view, event) => {
             if (event.inputType === "insertText") typeOverSelection(view, event);
             if (event.inputType === "insertCompositionText") holdCaretOfComposition(view, event);
+            if (event.inputType.startsWith("deleteWord")) deleteWordUpToFile(view, event);
             // The browser's own undo, from its menu or a shake, knows nothing of other people.
             // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
             if (!event.inputType.startsWith("history")) return;
@@ -206,6 +213,8 @@ export class MessageEditor {
             this.folding.open();
             trustSelection(view);
             if (ctrlKey || metaKey || JUMPS.test(key)) this.catchUp();
+            if (DELETES.test(key) && !view.composing && !getSelection()?.isCollapsed)
+              settleSelection(view);
           },
         },
       },
