@@ -10,4 +10,13 @@
 
 **Test.** `OwedFilesTest.aSuccessorThatARestoreBringsBackGetsThemFromItsOrigin`. `ForgottenFilesTest` has the outsider who claims an origin.
 
-**Cost.** One read of a conversation's first block. Anybody can write that attribute, so it counts only while the author takes part in the origin. One who has left it gets only what members have.
+**Cost.** One read of a conversation's first block. Anybody can write that attribute, so the origin judges the claim.
+
+## An author who had left the origin
+
+At first a claim counted only while its author took part there, though leaving is the natural next step. Now it also counts if the attribute has the true hash of the copied version, and the author was not removed between that version and the naming of the file (`OriginClaims`).
+Accepting anyone who ever took part lost, since it would let them fetch files after their removal.
+
+**Test.** The second case of the same test, which failed before, and `whoeverClaimsAnOriginAfterLeavingItGetsNone`.
+
+**Cost.** For such an author, each piece of a file reads the origin's versions between those two moments, and gives up after 10,000. For an origin that is hosted elsewhere, two hosts' clocks are compared.

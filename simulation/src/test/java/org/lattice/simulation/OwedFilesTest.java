@@ -2,15 +2,23 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.simulation.Sharing.noise;
 
 import com.google.protobuf.ByteString;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Write;
 
 /** A new leader gets the files that can be had, whatever else it lacks. */
 class OwedFilesTest {
@@ -43,8 +51,9 @@ class OwedFilesTest {
     federation.await("it has come", ofSeconds(15), () -> plans.rows(BOB, Keys.FILE) == 1);
   }
 
-  @Test
-  void aSuccessorThatARestoreBringsBackGetsThemFromItsOrigin() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorThatARestoreBringsBackGetsThemFromItsOrigin(boolean authorLeavesIt) {
     Sharing plans = create(ALICE, "plans", BOB);
     String digest = plans.share(ALICE, noise(4 << 20));
     SimulatedDomain host = federation.domain("a.test");
@@ -52,6 +61,9 @@ class OwedFilesTest {
     federation.relay().intercept(parcel -> parcel.frame().length < 3000);
     Sharing next = plans.succeed(ALICE, "next");
     federation.await("b.test has its text", () -> next.rows(BOB, Keys.FILE_DUE) == 1);
+    if (authorLeavesIt) {
+      leave(plans);
+    }
 
     host.restore(backup, 3);
 
@@ -59,6 +71,48 @@ class OwedFilesTest {
     assertThat(next.rows(BOB, Keys.FILE)).isZero();
     assertThat(next.rows(ALICE, Keys.FILE)).isOne();
     assertThat(next.download(ALICE, digest)).isEqualTo(digest);
+  }
+
+  @Test
+  void whoeverClaimsAnOriginAfterLeavingItGetsNone() {
+    Sharing plans = create(ALICE, "plans", BOB);
+    String digest = plans.share(ALICE, noise(100));
+    var copy =
+        ShardStory.services(federation.domain("a.test").leader(), 0)
+            .ledger()
+            .conversation(plans.conversation());
+    String origin =
+        copy.id()
+            + "#"
+            + copy.version()
+            + "#"
+            + HexFormat.of().formatHex(copy.hash().toByteArray());
+    OpenConversation claim =
+        federation
+            .user(ALICE)
+            .client()
+            .create(
+                "a.test/false",
+                new ConversationListener() {},
+                editor -> editor.setAttribute("origin", origin).addMessage(User.FIRST_MESSAGE, 0));
+    leave(plans);
+
+    Sharing pretender = new Sharing(federation, claim.id());
+    pretender.name(ALICE, digest);
+
+    assertThatThrownBy(() -> pretender.download(ALICE, digest)).hasMessageContaining("No server");
+  }
+
+  private void leave(Sharing origin) {
+    SimulatedNode node = origin.nodeOf(ALICE);
+    var caller = new Write.Caller(ALICE, federation.account(ALICE).token(), "leave", 0);
+    var change =
+        new Change.Plain(
+            List.of(new Op.SetParticipant(BOB, Role.OWNER), new Op.RemoveParticipant(ALICE)));
+    var write = new Write(node.domain(), node.process(), caller);
+    assertThat(origin.await(write.apply(origin.conversation(), change)))
+        .isInstanceOf(Outcome.Saved.class);
+    federation.runFor(ofSeconds(2));
   }
 
   private Sharing create(String creator, String name, String other) {

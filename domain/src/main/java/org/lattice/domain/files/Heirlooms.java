@@ -16,7 +16,7 @@ import org.lattice.document.Op;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
@@ -54,7 +54,7 @@ final class Heirlooms {
 
   /**
    * A row that was made from history, as after a restore, has no origin. The conversation's first
-   * version may name one, which counts only if the row's author may read it.
+   * version may name one, which counts only if the row's author could read it.
    */
   DueRow withOrigin(FileId id, DueRow due) {
     String domain = parts.ledger().domain();
@@ -64,17 +64,20 @@ final class Heirlooms {
         || !Names.isAt(due.getAuthor(), domain)) {
       return due;
     }
-    ConversationCopy copy = parts.ledger().cache().glance(id.conversation());
-    String origin =
-        copy.version() == 0 ? "" : origins.computeIfAbsent(copy.hash(), _ -> originOf(copy));
-    return due.toBuilder().setOrigin(origin).setOriginIsClaimed(!origin.isEmpty()).build();
+    String origin = source(parts.ledger().cache().glance(id.conversation())).split("#", 2)[0];
+    return Names.isConversation(origin) && !origin.equals(id.conversation())
+        ? due.toBuilder().setOrigin(origin).setOriginIsClaimed(true).build()
+        : due;
   }
 
-  private String originOf(ConversationCopy copy) {
-    for (Op op : parts.ledger().histories().after(copy, 0).versions().getFirst().entry().ops()) {
+  private String source(ConversationCopy copy) {
+    return copy.version() == 0 ? "" : origins.computeIfAbsent(copy.hash(), _ -> readSource(copy));
+  }
+
+  private String readSource(ConversationCopy copy) {
+    for (Op op : Departures.versionAt(parts.ledger(), copy, 1).entry().ops()) {
       if (op instanceof Op.SetAttribute set && set.key().equals("origin") && set.value() != null) {
-        String id = set.value().split("#", 2)[0];
-        return Names.isConversation(id) && !id.equals(copy.id()) ? id : "";
+        return set.value();
       }
     }
     return "";
@@ -99,17 +102,31 @@ final class Heirlooms {
   private CompletableFuture<FileChunk> chunk(Search search, long offset) {
     FileId id = new FileId(search.due.getOrigin(), search.id.digest());
     FileQuestion question =
-        FileQuestion.newBuilder()
+        claim(search)
             .setConversation(id.conversation())
             .setDigest(id.digest())
             .setName(search.due.getName())
             .setOffset(offset)
             .setUnhurried(!search.isUrgent())
-            .setReader(search.due.getOriginIsClaimed() ? search.due.getAuthor() : "")
             .build();
     return parts.ledger().holds(id.conversation())
         ? stored(question)
         : parts.gathering().askHolder(id.conversation(), CHUNK, question);
+  }
+
+  private FileQuestion.Builder claim(Search search) {
+    FileQuestion.Builder claim = FileQuestion.newBuilder();
+    if (!search.due.getOriginIsClaimed()) {
+      return claim;
+    }
+    ConversationCopy copy = parts.ledger().cache().glance(search.id.conversation());
+    long named = search.due.getVersion();
+    if (named > 0 && named <= copy.version()) {
+      claim
+          .setSource(source(copy))
+          .setNamedMs(Departures.versionAt(parts.ledger(), copy, named).entry().timeMillis());
+    }
+    return claim.setReader(search.due.getAuthor());
   }
 
   private CompletableFuture<FileChunk> stored(FileQuestion question) {
@@ -127,11 +144,7 @@ final class Heirlooms {
   }
 
   private boolean mayRead(FileQuestion question) {
-    Ledger ledger = parts.ledger();
-    return question.getReader().isEmpty()
-        || ledger
-            .access()
-            .lists(ledger.conversation(question.getConversation()), question.getReader());
+    return question.getReader().isEmpty() || OriginClaims.hold(parts.ledger(), question);
   }
 
   private CompletableFuture<FileChunk> present(FileId id, FileRow file, long offset) {
