@@ -10,4 +10,4 @@ A last owner who is still listed after a restore is therefore no sign of a block
 
 **Test.** `BlockedInvitationsTest.asTheLastOwnerHeHandsItOnAndIsToldNothing`, which failed before. Its neighbour on restores had expected him to stay listed.
 
-**Cost.** The leader looks at such a conversation each second while the departure is held. Departures that 0.4.0 saw refused are not made again, and those conversations stay hidden. A restore from before the invitation, without the old data, shows them.
+**Cost.** The leader looks at such a conversation each second while the departure is held. Departures that 0.4.0 saw refused were [106.3](106.3-departures-that-0.4.0-gave-up.md). A restore from before the invitation, without the old data, shows such a conversation.

@@ -75,6 +75,9 @@ public final class Standings implements Ledger.Listener {
 
   @Override
   public void applied(Command command) {
+    if (command.getRaisedFormat() != 0) {
+      sweeps.wake();
+    }
     for (Row row : command.getRows().getRowsList()) {
       if (Sweeps.owns(row)) {
         sweeps.wake();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Standing;
+import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -18,6 +19,9 @@ public final class Sweeps implements Standings.Table {
   private static final int ROWS_PER_PAGE = 256;
   private static final String EVERYONE = "";
   private static final byte TABLE = Keys.SWEEP.of()[0];
+
+  /** Earlier releases gave up a declined invitation whose departure needed an heir. */
+  private static final int FORMAT_WITH_HEIRS = 5;
 
   private final Ledger ledger;
   private final Consumer<Command> leader;
@@ -39,7 +43,8 @@ public final class Sweeps implements Standings.Table {
 
   @Override
   public boolean rewind() {
-    if (ledger.store().get(Keys.SWEPT.of()) == null) {
+    byte[] swept = ledger.store().get(Keys.SWEPT.of());
+    if (swept == null || (swept.length == 0 && ledger.format() >= FORMAT_WITH_HEIRS)) {
       sweepEarlierRelease();
     }
     from = Keys.SWEEP.of();
@@ -66,7 +71,9 @@ public final class Sweeps implements Standings.Table {
     for (byte[] invitation : page) {
       String address = Keys.name(invitation, 1);
       String conversation = Keys.name(invitation, Keys.INBOX.of(address).length);
-      if (!everyone || ledger.invitations().standing(address, conversation) != Standing.PRESENT) {
+      if (!everyone
+          || ledger.invitations().standing(address, conversation) != Standing.PRESENT
+          || Blocks.declinedAt(ledger.store(), conversation, address) != 0) {
         byte[] review = Keys.LATE_REVIEW.of(ledger.appliedIndex(), conversation, address);
         rows.add(Stored.put(review, ByteString.EMPTY));
       }
@@ -82,9 +89,11 @@ public final class Sweeps implements Standings.Table {
 
   /** Only a leader is sure to have applied all that the earlier release logged. */
   private void sweepEarlierRelease() {
-    List<Row> rows = new ArrayList<>(List.of(Stored.put(Keys.SWEPT.of(), ByteString.EMPTY)));
+    long format = ledger.format() < FORMAT_WITH_HEIRS ? 0 : FORMAT_WITH_HEIRS;
+    byte[] mark = format == 0 ? Keys.NOTHING : new byte[] {FORMAT_WITH_HEIRS};
+    List<Row> rows = new ArrayList<>(List.of(Stored.put(Keys.SWEPT.of(), Stored.wrap(mark))));
     if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
-      rows.add(Stored.put(Keys.SWEEP.of(0L, EVERYONE), Stored.wrap(Keys.INBOX.of())));
+      rows.add(Stored.put(Keys.SWEEP.of(format, EVERYONE), Stored.wrap(Keys.INBOX.of())));
     }
     leader.accept(Stored.write(rows));
   }
