@@ -8,4 +8,4 @@
 
 **Test.** `RestoredAccessTest.norDoesOneThatWasTriedWithTwoBackups`, which got 401 before.
 
-**Cost.** None. By reading, one case is left: the backups are from before an earlier restore, and the node has no readable data from since. Nothing then tells it from a late node of that restore, so it errs towards ending access.
+**Cost.** None. By reading, one case is left: the backups are from before an earlier restore, and the node has no readable data from since. Nothing then tells it from a late node of that restore, so it errs towards ending access. It no longer ends hooks ([106.4](106.4-abandoned-restore-of-older-backups.md)).

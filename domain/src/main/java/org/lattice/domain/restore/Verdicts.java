@@ -22,6 +22,13 @@ final class Verdicts {
     switch (found.getKindCase()) {
       case ACCOUNT -> account(found.getAccount(), proven, change);
       case ENDED_TOKEN -> change.end(found.getEndedToken());
+      case LIMITED_TOKEN -> {
+        // Its secret must not come back without its limits. A domain that has both has lost
+        // nothing.
+        if (!change.guarded().isLimited(found.getLimitedToken())) {
+          change.end(found.getLimitedToken());
+        }
+      }
       case VALID_TOKEN -> {
         Withdrawal.Token token = found.getValidToken();
         TokenRow row = change.guarded().token(token.getKey());

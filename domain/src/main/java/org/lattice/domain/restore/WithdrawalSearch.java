@@ -164,8 +164,10 @@ final class WithdrawalSearch {
     rows.forEachKnownToken(
         key -> {
           // A restore whose epoch was never named has not run, and has ended nothing.
-          if (old.epoch() != 0 || !rows.wasEndedByRestore(key) || !backedUp.knows(key)) {
+          if (old.epoch() != 0 || !rows.wasEndedByRestore(key)) {
             findToken(rows, key, shared, found);
+          } else if (!backedUp.knows(key)) {
+            found.addWithdrawalsBuilder().setLimitedToken(key);
           }
         });
     if (old.whole() && old.epoch() == epoch) {
@@ -217,8 +219,10 @@ final class WithdrawalSearch {
             && earlier != null
             && earlier.hasPush()
             && !earlier.getPush().equals(token.getPush());
-    if (rows.hasEnded(key) || (rows.isLimited(key) && !backedUp.knows(key))) {
+    if (rows.hasEnded(key)) {
       found.addWithdrawalsBuilder().setEndedToken(key);
+    } else if (rows.isLimited(key) && !backedUp.knows(key)) {
+      found.addWithdrawalsBuilder().setLimitedToken(key);
     } else if (token != null
         && shared.test(name)
         && (unsubscribed

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.account.Doubts;
 import org.lattice.node.BackupFile;
 import org.lattice.node.NodeData;
@@ -101,6 +103,27 @@ class RestoredAccessTest {
     first.process().kill();
     for (byte[] backup : List.of(later, earlier)) {
       var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), true);
+    }
+
+    var _ = NodeData.setAside(first.config());
+    first.process().start();
+    first.awaitReady();
+
+    reader.steadily("GET " + PAD, "").ok();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneWhoseBackupsAreFromBeforeAnEarlierRestore(boolean keepTokens) throws Exception {
+    byte[] earlier = backup();
+    Program reader = reader();
+    byte[] later = backup();
+    restore(later);
+    LocalNode first = domain.nodes().getFirst();
+    first.process().kill();
+    MoreFiles.deleteRecursively(first.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
+    for (byte[] backup : List.of(later, earlier)) {
+      var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), keepTokens);
     }
 
     var _ = NodeData.setAside(first.config());
