@@ -10,8 +10,12 @@
 
 **Cost.** In a split domain each file waits for one round trip between shards, or for 1 s while one is down. That shard's last answer then counts. Files that arrive at once are [99.6](99.6-uploads-at-once-passed-a-quota.md). What other shards stored before format 5 is not added.
 
-## The count of invitations stays as it is
+## A power cut reset the count of invitations
 
-It is kept in memory, at the root's seats. Each gap needs a fault that no user can cause, or 50,000 invitations of strangers in a day, and then allows one more day's share for each node.
-Without a leader, a count for the whole domain could only refuse every invitation. Logging the counts would end the other two gaps, for a commit at the root in every creation. That was not tried.
-`InvitationLimitTest.aPowerCutForgetsNothing` is expected to fail.
+It was kept only in memory, at the root's seats.
+
+**Fix.** From format 5 the root's leader also logs each invitation that was counted, among the rows that expire, and a seat that starts reads them. Nobody waits for that entry, since every creation would then depend on the root.
+
+**Cost.** One small entry at the root for each delta that invites a stranger. A power cut still forgets those that were under way, or were made while the root had no leader. Without a leader each node still counts for itself, and past 50,000 in a day the oldest are still forgotten early.
+
+**Test.** `InvitationLimitTest.aPowerCutForgetsNothing` failed before.

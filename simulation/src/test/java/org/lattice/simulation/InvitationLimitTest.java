@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.account.TokenLimits;
@@ -98,7 +97,6 @@ class InvitationLimitTest extends CallStory {
   }
 
   @Test
-  @ExpectedToFail(value = "U15: the count is only in memory", withExceptions = AssertionError.class)
   void aPowerCutForgetsNothing() {
     for (int n = 0; n < MOST_FOR_ONE; n++) {
       var _ = await(invite(n));

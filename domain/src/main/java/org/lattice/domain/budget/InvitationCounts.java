@@ -4,13 +4,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.lattice.domain.proto.PeopleProto.CountedInvitations;
 import org.lattice.domain.proto.PeopleProto.CountedInvitations.Counted;
 import org.lattice.platform.LruMap;
@@ -22,8 +22,9 @@ import org.lattice.platform.LruMap;
 public final class InvitationCounts {
   public static final int MOST_FOR_ONE = 20;
   public static final int MOST_IN_ALL = 2000;
+  public static final Duration PERIOD = Duration.ofDays(1);
 
-  private static final long DAY_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final long DAY_NANOS = PERIOD.toNanos();
 
   /** Past so many, which take about 10 MB, the oldest are forgotten early. */
   private static final int MOST_KEPT = 50_000;

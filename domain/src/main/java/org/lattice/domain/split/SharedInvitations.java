@@ -1,5 +1,6 @@
 package org.lattice.domain.split;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
@@ -9,6 +10,7 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.budget.InvitationCounts;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.NodeCalls;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.PeopleProto.CountedInvitations;
@@ -21,7 +23,8 @@ import org.lattice.platform.Mesh;
 
 /**
  * Gives the whole domain one count of invitations to strangers. The root's leader decides, each of
- * its seats remembers, and a seat that starts asks the others. See journal/inviting-strangers.md.
+ * its seats remembers, and a seat that starts asks the others. The leader also logs them, with
+ * nobody waiting for that, in case all seats stop at once. See journal/inviting-strangers.md.
  */
 public final class SharedInvitations {
   /** After so long a node goes by what it knows itself, so that no shard stops with the root. */
@@ -53,7 +56,11 @@ public final class SharedInvitations {
     calls.serve(
         INVITED,
         (made, answers) -> {
-          remember(made);
+          remember(made, 0);
+          if (parts.leadership().leader() != null
+              && parts.ledger().format() >= InvitationRows.FIRST_FORMAT) {
+            parts.leadership().send(Stored.write(InvitationRows.of(made, loop.wallMillis())));
+          }
           answers.accept(Nothing.getDefaultInstance());
         });
     calls.serve(OF_THE_DAY, (_, answers) -> answers.accept(counts.all(loop.nanos())));
@@ -66,6 +73,7 @@ public final class SharedInvitations {
     recalled = true;
     if (parts.ledger().shard() == ShardMap.ROOT
         && parts.ledger().format() >= AccountRows.FORMAT_WITH_PEOPLE) {
+      InvitationRows.forEach(parts.ledger().store(), loop.wallMillis(), this::remember);
       for (int seat : rootsSeats()) {
         var _ =
             calls
@@ -96,7 +104,7 @@ public final class SharedInvitations {
         guests -> {
           alone.cancel();
           if (guests.isEmpty()) {
-            remember(wish);
+            remember(wish, 0);
             for (int seat : rootsSeats()) {
               var _ = calls.call(() -> seat, INVITED, wish, SEATS_NANOS);
             }
@@ -116,9 +124,13 @@ public final class SharedInvitations {
     return counts.take(wish.getAccount(), wish.getOccasion(), wish.getGuestsList(), loop.nanos());
   }
 
-  private void remember(Inviting made) {
+  private void remember(Inviting made, long ageMillis) {
     counts.acquaint(made.getAccount(), made.getAcquaintancesList());
-    counts.add(made.getAccount(), made.getOccasion(), made.getGuestsList(), loop.nanos());
+    counts.add(
+        made.getAccount(),
+        made.getOccasion(),
+        made.getGuestsList(),
+        loop.nanos() - ageMillis * MILLI);
   }
 
   private List<Integer> rootsSeats() {
