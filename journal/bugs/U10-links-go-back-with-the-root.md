@@ -6,8 +6,6 @@
 
 **Fix.** It works them out from each account that it takes, with the code that any change uses. That also removes the record of a user whom SCIM has deleted.
 
-SCIM's newer records, its groups, and doubts about roles exist only at the root, so the override loses them as it does that shard's conversations. Keeping them would mean copying every group to every shard. The guide now says to have the directory send everything again.
-
 **Test.** `WentBackTest.aRootThatWentBackStillKnowsADisabledPersonByTheirLink`, which failed before.
 
 **Cost.** None outside an override.
@@ -18,4 +16,13 @@ That loss also kept a leaver in. The account came back and its record did not, s
 
 From format 5 such an account gets a bare record under its old id. No query finds it, so the directory can also make the user anew. The test is `WentBackTest.theDirectoryCanStillDeleteAUserWhoIsNewerThanTheRoot`.
 
-Groups still go back, as all else that only the overridden shard had. They give no access, and no other disk has them. `aGroupOutlastsARootThatWentBack` is expected to fail.
+## Groups and attributes went back
+
+So someone who had been taken out of a group was in it again, and was invited with it. The last holder of a link that nobody has now went back too.
+
+**Fix.** From format 5, each write to those tables is also logged as a *spare* (`account.Spares`), which every shard copies as it does accounts. A root that finds a spare to differ makes that write again.
+Giving every shard the tables themselves lost: shards that have split off already lack the earlier rows, so a comparison would have deleted those at the root.
+
+**Cost.** Every shard stores what provisioning writes, and the root twice. A deleted row leaves its key. A change to a group now waits for every shard, as one to a user does, and so gets 503 while one is down. Without that, the tests still lost the last change. An override still loses what was written before format 5, and doubts about roles.
+
+**Test.** `WentBackTest.aGroupOutlastsARootThatWentBack`, `soDoesARemovalFromOne` and `aUserWhoWasMadeAnewIsFoundByName` failed before.

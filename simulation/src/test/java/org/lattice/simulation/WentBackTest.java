@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.domain.shard.ShardMap.ROOT;
 import static org.lattice.simulation.User.type;
@@ -7,7 +8,9 @@ import static org.lattice.simulation.User.type;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Overrides;
@@ -26,10 +28,15 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.account.Tokens;
+import org.lattice.domain.admin.AccountLog;
+import org.lattice.domain.admin.Groups;
 import org.lattice.domain.admin.Provisioning;
 import org.lattice.domain.admin.SignOns;
 import org.lattice.domain.backup.BackupLoader;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.BackupProto.Moment;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardKey;
@@ -109,7 +116,9 @@ class WentBackTest extends ShardStory {
   @ValueSource(booleans = {false, true})
   void theDirectoryCanStillDeleteAUserWhoIsNewerThanTheRoot(boolean makesHimAnew) {
     var user = new Provisioning.User(null, null, true);
-    Provisioning directory = loseAtTheRoot(before -> before.putUser(draft("1"), user));
+    overrideAfter(
+        root -> directoryOf(root).putUser(draft("1"), user).thenCompose(_ -> dropSpares(root)));
+    Provisioning directory = directoryOf(kept.getFirst().domain());
 
     if (makesHimAnew) {
       var identity = Links.identity("an issuer", "his subject");
@@ -123,7 +132,6 @@ class WentBackTest extends ShardStory {
   }
 
   @Test
-  @ExpectedToFail(value = "U10: only the root has groups", withExceptions = AssertionError.class)
   void aGroupOutlastsARootThatWentBack() {
     Provisioning directory = loseAtTheRoot(before -> before.putGroup(draft("1")));
 
@@ -132,14 +140,70 @@ class WentBackTest extends ShardStory {
     assertThat(found).isPresent();
   }
 
+  @Test
+  void soDoesARemovalFromOne() {
+    var user = new Provisioning.User(null, null, true);
+    sharded.call(root -> directoryOf(root).putUser(draft("1"), user));
+    ResourceRow group =
+        sharded.call(root -> directoryOf(root).putGroup(draft("2"))).orElseThrow().row();
+    sharded.call(root -> new Groups(root).replace(group, Map.of("1", "new")).thenApply(_ -> true));
+    assertThat(sharded.call(root -> new Groups(root).members("2", _ -> true, 9)).size()).isOne();
+
+    overrideAfter(root -> new Groups(root).replace(group, Map.of()).thenApply(_ -> true));
+
+    assertThat(sharded.call(root -> new Groups(root).members("2", _ -> true, 9)).size()).isZero();
+  }
+
+  @Test
+  void aUserWhoWasMadeAnewIsFoundByName() {
+    var user = new Provisioning.User(null, null, true);
+    sharded.call(root -> directoryOf(root).putUser(draft("2"), user));
+    var identity = Links.identity("an issuer", "his subject");
+    sharded.call(root -> new SignOns(root).link(List.of(new SignOns.Link("new", identity)), false));
+
+    Provisioning directory =
+        loseAtTheRoot(
+            before ->
+                before
+                    .removeUser("2")
+                    .thenCompose(
+                        _ ->
+                            before.putUser(
+                                draft("1"), new Provisioning.User(null, identity, true))));
+
+    var found = sharded.call(_ -> directory.page(Resources.USERS, draft("1").unique(), 0, 9));
+    assertThat(found.resources()).extracting(one -> one.row().getId()).containsExactly("1");
+  }
+
   private <T> Provisioning loseAtTheRoot(Function<Provisioning, CompletableFuture<T>> call) {
+    overrideAfter(root -> call.apply(directoryOf(root)));
+    return directoryOf(kept.getFirst().domain());
+  }
+
+  private <T> void overrideAfter(Function<Domain, CompletableFuture<T>> call) {
     halve(ROOT);
     List<SimulatedStorage> old = disks();
-    sharded.call(root -> call.apply(directoryOf(root)));
+    sharded.call(call);
     override(node -> node.storage().copyWith(ROOT, old.get(node.number())));
     federation.await("all serve", () -> kept.stream().allMatch(SimulatedNode::servesEveryShard));
     lost.restart();
-    return directoryOf(kept.getFirst().domain());
+  }
+
+  /** What was provisioned before format 5 has none. */
+  private static CompletableFuture<Boolean> dropSpares(Domain root) {
+    var services = requireNonNull(root.services());
+    List<Row> rows = new ArrayList<>();
+    byte[] table = Keys.SPARE.of();
+    services
+        .ledger()
+        .store()
+        .scan(table, Keys.end(table), (key, _) -> rows.add(Stored.delete(key)));
+    return AccountLog.change(
+        services,
+        change -> {
+          rows.forEach(change::write);
+          return true;
+        });
   }
 
   private static Provisioning directoryOf(Domain root) {

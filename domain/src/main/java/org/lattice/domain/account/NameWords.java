@@ -33,6 +33,10 @@ public enum NameWords {
     this.kind = kind;
   }
 
+  byte[] table() {
+    return Keys.NAME_WORD.of(kind);
+  }
+
   /** Without case or accents. O'Brien is one word. */
   public static List<String> of(String text) {
     return WORDS

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Spares;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.service.DomainAccess;
@@ -73,6 +74,9 @@ public final class AccountLog {
     Ledger ledger = services.ledger();
     for (String name : change.restated()) {
       change.write(Sweeps.of(name + "@" + ledger.domain(), ledger.appliedIndex()));
+    }
+    if (ledger.format() >= Spares.FIRST_FORMAT) {
+      Spares.addTo(change);
     }
     Command command = change.command();
     boolean outlast = change.awaitsEarlierLeaders();

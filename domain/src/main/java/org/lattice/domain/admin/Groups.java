@@ -148,7 +148,9 @@ public final class Groups {
             domain.requireCaller();
           }
           rows.forEach(change::write);
-          change.letShardsLag();
+          if (entries.hasNext()) {
+            change.letShardsLag();
+          }
           return true;
         };
     return domain

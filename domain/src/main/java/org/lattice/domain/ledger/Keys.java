@@ -21,7 +21,10 @@ public enum Keys {
   SHARDS('M', Owner.ROOT),
   /** Issuer, subject: the name of the account that was last linked to them. */
   IDENTITY('=', Owner.ROOT),
-  /** A time, and then a {@link #TOKEN} key, or "" and a digest that has been used: nothing. */
+  /**
+   * A time, and then a {@link #TOKEN} key, or "" and a digest that has been used: nothing. A time,
+   * "i" and a hash: Inviting.
+   */
   EXPIRY('!', Owner.ROOT),
   /** Kind, id: ResourceRow. */
   RESOURCE('$', Owner.ROOT),
@@ -31,6 +34,8 @@ public enum Keys {
   GROUP_MEMBER('&', Owner.ROOT),
   /** Kind, a folded word of a name, an account's name or a group's id: all of its words. */
   NAME_WORD('?', Owner.ROOT),
+  /** A key that only the root has: the last Row that was written to it, without that key. */
+  SPARE('*', Owner.ACCOUNTS),
   /** Address, an address or a domain whose invitations it declines: since when. */
   BLOCKED('{', Owner.ACCOUNTS),
   /** Conversation, address that someone whom it blocks has added: the version that did so. */
@@ -59,7 +64,10 @@ public enum Keys {
   LATE_REVIEW('W', Owner.CONVERSATION_AFTER_INDEX),
   /** A number, an address or "" for all: the {@link #INBOX} key to go on from in reviewing it. */
   SWEEP('T', Owner.EACH),
-  /** No parts: nothing. The invitations from release 0.1.0 have been given their sweep. */
+  /**
+   * No parts: nothing, or from format 5 that number. Earlier releases' invitations have been given
+   * their sweep.
+   */
   SWEPT('U', Owner.EACH),
   /** No parts: nothing. This store has no long hosted document in an outdated format. */
   REBUILT('D', Owner.EACH),

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Resources;
+import org.lattice.domain.account.Spares;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Keys;
@@ -142,9 +143,17 @@ final class AccountComparison {
         : term.write(changes).thenApply(_ -> ours.getEnd());
   }
 
-  /** No other shard has the rows by which the root finds links, names and locks. */
+  /**
+   * No other shard has the rows by which the root finds links, names and locks. Spares come before
+   * accounts, so a user gets a bare record only if they have none.
+   */
   private void index(ByteString key, @Nullable Row old, @Nullable Row now, AccountChange change) {
-    if (ledger.shard() == ShardMap.ROOT && key.byteAt(0) == ACCOUNT) {
+    if (ledger.shard() != ShardMap.ROOT) {
+      return;
+    }
+    if (now != null && Spares.is(now)) {
+      change.write(Spares.writeOf(now));
+    } else if (key.byteAt(0) == ACCOUNT) {
       String name = Keys.name(key.toByteArray(), 1);
       AccountRow account = account(now);
       change.index(name, account(old), account);

@@ -37,6 +37,7 @@ class HeldRowsTest {
           Keys.ACCOUNT_CHANGE);
   private static final Set<Keys> IN_EVERY_SHARD =
       Set.of(
+          Keys.SPARE,
           Keys.BLOCKED,
           Keys.ACCOUNTS_THROUGH,
           Keys.ROWS_THROUGH,
@@ -81,7 +82,7 @@ class HeldRowsTest {
   void aRowStaysWithWhatItIsAbout(Keys table) {
     byte[] row =
         switch (table) {
-          case INBOX, READ, KEPT, CHOICES, MENTION, ADDED_AGAIN -> table.of(ANN, ID);
+          case INBOX, READ, KEPT, CHOICES, MENTION, ADDED_AGAIN, FILE_CLAIM -> table.of(ANN, ID);
           case CHANGE, REVIEW, LATE_REVIEW, PUSH_DUE -> table.of(7L, ID);
           case REPLY -> table.of("c.test/parent", ID);
           case CURSOR, AUDIENCE, RENEWED_FOR -> table.of("b.test");
