@@ -13,3 +13,10 @@ Blocks have no date. One in the file would make the nodes' files differ when the
 
 **Cost.** The bound errs towards keeping: a segment that spans the block is taken whole, and a file that was changed or copied later moves the bound.
 What a host with a fast clock dated after the block comes only once the block is lifted. A restored domain asks its peers about each blocked host, at gaps that grow to ten minutes.
+
+## A later edit of the file moves the bound
+
+This is open. `BlockDatesTest.aBlockKeepsItsDateWhenAnotherIsAdded` is expected to fail.
+
+**Attempt.** The command kept each earlier block's date in a comment of `blocked.txt`. That test then passed, and its neighbour failed: a file that is copied to the nodes later dates a block before it held there, so a restore would leave out saved text from between.
+Only each node knows when a block reached it, and a restore may have lost that node's data. Noting it there was not tried.
