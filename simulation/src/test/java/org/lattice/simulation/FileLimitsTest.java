@@ -11,6 +11,7 @@ import static org.lattice.simulation.Sharing.noise;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
@@ -69,6 +71,49 @@ class FileLimitsTest {
     for (Sharing each : List.of(pad, other)) {
       assertThatThrownBy(() -> each.share(ALICE, noise(600_003)))
           .hasMessageContaining("quota of 2 MiB");
+    }
+  }
+
+  @Test
+  void whatAnotherShardCountedBeforeFormat5CountsOnce() {
+    Sharing other = inAnotherShard();
+    countAsInFormat4(pad, 1_000_000);
+
+    var _ = other.share(ALICE, noise(500_000));
+    var _ = pad.share(ALICE, noise(500_001));
+
+    for (Sharing each : List.of(pad, other)) {
+      assertThatThrownBy(() -> each.share(ALICE, noise(500_002)))
+          .hasMessageContaining("quota of 2 MiB");
+    }
+  }
+
+  @Test
+  void aCountFromBeforeFormat5IsNotDoubledByASplit() {
+    countAsInFormat4(pad, 1_000_000);
+    Sharing other = inAnotherShard();
+
+    var _ = other.share(ALICE, noise(1_000_000));
+
+    assertThatThrownBy(() -> other.share(ALICE, noise(200_000)))
+        .hasMessageContaining("quota of 2 MiB");
+  }
+
+  @Test
+  @ExpectedToFail(value = "104.2: these rows are also those of one file from before the split")
+  void whatTwoShardsEachCountedBeforeFormat5IsSummed() {
+    Sharing other = inAnotherShard();
+    countAsInFormat4(pad, 1_000_000);
+    countAsInFormat4(other, 1_000_000);
+
+    assertThatThrownBy(() -> other.share(ALICE, noise(200_000)))
+        .hasMessageContaining("quota of 2 MiB");
+  }
+
+  private void countAsInFormat4(Sharing where, long bytes) {
+    for (SimulatedNode node : federation.domain("a.test").nodes()) {
+      Store store = requireNonNull(node.domainOf(where.conversation()).services()).ledger().store();
+      store.write(new Store.Batch().put(Keys.FILE_USE.of(ALICE), Longs.toByteArray(bytes)));
     }
   }
 

@@ -122,7 +122,7 @@ final class FileStore implements Leadership.Listener {
     if (payer.equals(PAID) || sizes.length == 0) {
       return List.of(before);
     }
-    long used = used(payer);
+    long used = elsewhere.here(payer);
     long after = used + counted(sizes);
     long quota = quota(payer);
     if (after + elsewhere.of(payer) > quota) {
@@ -146,12 +146,8 @@ final class FileStore implements Leadership.Listener {
   CompletableFuture<Boolean> claimsFit(String payer) {
     return elsewhere
         .ask(payer, true)
-        .thenApply(taken -> taken + used(payer) + Charge.claimed(store, payer) <= quota(payer));
-  }
-
-  private long used(String payer) {
-    byte[] count = store.get(Keys.FILE_USE.of(payer));
-    return count == null ? 0 : Longs.fromByteArray(count);
+        .thenApply(
+            taken -> taken + elsewhere.here(payer) + Charge.claimed(store, payer) <= quota(payer));
   }
 
   private long quota(String payer) {
