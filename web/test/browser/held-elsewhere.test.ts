@@ -78,3 +78,31 @@ test("a device that is open already hears of it, and of its refusal", async () =
   await phone.sees("Other");
   await phone.hasStatus("Not all saved");
 });
+
+test.each([
+  { author: BOB, loss: "demotion" },
+  { author: BOB, loss: "removal" },
+  { author: ALICE, loss: "removal" },
+])(
+  "an open device of $author hears of a prompt refusal after a $loss",
+  async ({ author, loss }) => {
+    const conversation = await start();
+    conversation.edit((edits) => edits.setParticipant(BOB, "owner"));
+    await saved(conversation);
+    const laptop = await Person.arrive(author, conversation.id, { cuttable: true });
+    await laptop.point(0, "Start.");
+    laptop.linked = false;
+    await laptop.type(" Too late.");
+    conversation.edit((edits) =>
+      loss === "removal" ? edits.removeParticipant(author) : edits.setParticipant(author, "reader"),
+    );
+    await saved(conversation);
+    const phone = await Person.arrive(author, (await start()).id);
+    await phone.hasStatus("Saved");
+    await phone.page.route("**/v1/held*", (route) => route.fulfill({ json: { held: [] } }));
+    // Past the questions that follow a connection.
+    await phone.page.waitForTimeout(3000);
+    laptop.linked = true;
+    await phone.hasStatus("Not all saved");
+  },
+);

@@ -14,6 +14,9 @@ const executablePath = execFileSync("sh", ["-c", "command -v chromium"], {
   encoding: "utf8",
 }).trim();
 
+/** Playwright itself turns off background networking, component updates and sync. */
+const launch = { executablePath, args: ["--disable-gpu", "--disable-quic"] };
+
 let shared: Promise<Browser> | undefined;
 afterAll(async () => (await shared)?.close());
 
@@ -22,8 +25,8 @@ export async function openContext(
   profile: string | undefined,
   options: BrowserContextOptions,
 ): Promise<BrowserContext> {
-  if (profile) return chromium.launchPersistentContext(profile, { executablePath, ...options });
-  shared ??= chromium.launch({ executablePath });
+  if (profile) return chromium.launchPersistentContext(profile, { ...launch, ...options });
+  shared ??= chromium.launch(launch);
   return (await shared).newContext(options);
 }
 

@@ -1,9 +1,13 @@
 import { computed, signal } from "@preact/signals";
 import type { HttpApi, RefusedText } from "../../client";
+import { Throttle } from "../ui/throttle";
 import type { DeviceStore } from "./device-store";
 import type { Errands } from "./errands";
 
 const RETRY_MS = 2000;
+const REFRESH_GAP_MS = 2000;
+/** A long list is asked for less often. */
+const CHARS_PER_MS = 100;
 
 /** With what else the refusal undid, if this device saw it. */
 export type Refused = RefusedText & { readonly undone?: readonly string[] };
@@ -33,6 +37,14 @@ export class RefusedTexts {
   private readonly onServer = signal<readonly RefusedText[]>([]);
   private retry: ReturnType<typeof setTimeout> | undefined;
   private isClosed = false;
+  private asked = 0;
+  /** The number of the latest question that has been answered. Answers may overtake each other. */
+  private answered = 0;
+  private readonly throttle = new Throttle(REFRESH_GAP_MS, async () => {
+    await this.loadFromServer();
+    const chars = this.onServer.peek().reduce((sum, { text }) => sum + text.length, 0);
+    await new Promise((resolve) => setTimeout(resolve, chars / CHARS_PER_MS));
+  });
 
   constructor(
     private readonly api: HttpApi,
@@ -40,11 +52,19 @@ export class RefusedTexts {
     private readonly errands: Errands,
   ) {}
 
+  /** The server announces a refusal as it does any change of a conversation. */
+  refresh(): void {
+    this.throttle.request();
+  }
+
   /** Returns whether the server answered. If not, it is asked again. */
   async loadFromServer(): Promise<boolean> {
+    const number = ++this.asked;
     const page = await this.api.refusedPage().catch(() => undefined);
+    if (number < this.answered) return true;
     clearTimeout(this.retry);
     if (page) {
+      this.answered = number;
       this.onServer.value = page.refused;
       this.more.value = page.more === true;
     } else if (!this.isClosed) {
@@ -55,6 +75,7 @@ export class RefusedTexts {
 
   close(): void {
     this.isClosed = true;
+    this.throttle.cancel();
     clearTimeout(this.retry);
   }
 

@@ -81,7 +81,10 @@ export class Session {
     this.held = new HeldTexts(this.api, this.refused, this.client);
     this.watch(
       () => true,
-      () => this.held.refresh(),
+      () => {
+        this.held.refresh();
+        this.refused.refresh();
+      },
     );
     this.typing = new TypingStatus(this.address, this.client, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());

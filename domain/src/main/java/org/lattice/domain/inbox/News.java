@@ -189,11 +189,11 @@ public final class News implements Ledger.Listener {
     }
   }
 
-  /** The host's refusal of a departure brings the conversation back. */
+  /** They show what was refused too, and a departure's refusal brings the conversation back. */
   @Override
   public void refused(ConversationCopy copy, Refusal refusal) {
     if (Names.isAt(refusal.getAuthor(), ledger.domain())
-        && access.lists(copy, refusal.getAuthor())) {
+        && access.wasInvited(copy, refusal.getAuthor())) {
       note(copy.id(), refusal.getAuthor());
     }
   }
