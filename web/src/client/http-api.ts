@@ -413,15 +413,17 @@ export class HttpApi {
 
   /**
    * Returns the id of a new conversation with this one's present text, and these people. With a
-   * `name` from `Client.newName`, it does not wait for a recovery.
+   * `name` from `Client.newName`, it does not wait for a recovery. The `inherited` get no more
+   * access than they will have here, once the changes that the server holds are saved.
    */
   async successor(
     origin: string,
     participants: readonly { address: string; role: Role }[],
     idempotencyKey = newSecret(),
     name?: string,
+    inherited?: readonly string[],
   ): Promise<string> {
-    const call = { method: "POST", body: { participants, name }, idempotencyKey };
+    const call = { method: "POST", body: { participants, name, inherited }, idempotencyKey };
     return (await this.json<{ conversation: string }>(`conversations/${origin}/successor`, call))
       .conversation;
   }

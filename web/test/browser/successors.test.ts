@@ -102,3 +102,24 @@ test("someone who has a conversation open is told that it has been continued", a
   await link.click();
   await expect.poll(() => carol.conversation).toBe(bob.conversation);
 });
+
+test.each(["the same", "another"])("a held demotion is kept on %s device", async (device) => {
+  const alice = await startConversation([BOB, CAROL], (edits) => {
+    edits.post("Plan");
+    for (const address of [BOB, CAROL]) edits.setParticipant(address, "owner");
+  });
+  const laptop = await Person.arrive(BOB, alice.id);
+  const bob = device === "another" ? await Person.arrive(BOB, alice.id) : laptop;
+  await laptop.button("People: 3").click();
+  const wake = freeze(homeOf(ALICE).pids);
+  await laptop.page.getByLabel(`Role of ${CAROL}`).selectOption("reader");
+  await laptop.press("Escape");
+  await bob.hasStatus("Held by your server");
+  await bob.choose("Conversation actions", "Continue in a new conversation");
+  await bob.button("Continue").click();
+  await bob.reads("an earlier conversation");
+  await bob.button("People: 3").click();
+  expect(await bob.page.getByLabel(`Role of ${CAROL}`).inputValue()).toBe("reader");
+  wake();
+  await bob.hasStatus("Saved");
+});

@@ -1,5 +1,5 @@
 import { useRef, useState } from "preact/hooks";
-import { type Conversation, hostOf, type Role } from "../../client";
+import { type Conversation, hostOf, HttpError, type Role } from "../../client";
 import { useSession } from "../account/session";
 import { KeptText } from "../shell/kept-text";
 import { navigate } from "../shell/route";
@@ -18,6 +18,17 @@ interface Props {
   /** What has been typed of the people to add, and their role. */
   readonly newcomers?: string;
   readonly role?: Role;
+}
+
+function lowerOf(role: Role, other = role): Role {
+  return other === "reader" || role === "owner" ? other : role;
+}
+
+/** As a node of 0.4.0 does, during an upgrade. */
+function lacksInheritance(failure: unknown): boolean {
+  return (
+    failure instanceof HttpError && failure.status === 400 && failure.message.includes("inherited")
+  );
 }
 
 export function SuccessorDialog({ conversation, newcomers = "", role = "editor" }: Props) {
@@ -50,12 +61,21 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
     const { addresses, error } = parseAddresses(field("people"));
     setError(error);
     if (error || isBusy) return;
-    const people = addresses.map((address) => ({ address, role: roles.get(address) ?? role }));
-    const request = JSON.stringify(people);
+    const { waitingRoles } = conversation;
+    const people = addresses.map((address) => ({
+      address,
+      role: lowerOf(roles.get(address) ?? role, waitingRoles.get(address)),
+    }));
+    const inherited = addresses.filter((address) => present.includes(address));
+    const request = JSON.stringify([people, inherited]);
     const name = names.get(request) ?? client.newName();
     names.set(request, name);
     setBusy(true);
-    api.successor(id, people, name, name).then(
+    const making = api.successor(id, people, name, name, inherited).catch((failure: unknown) => {
+      if (heldHere.length > 0 || !lacksInheritance(failure)) throw failure;
+      return api.successor(id, people, name, name);
+    });
+    making.then(
       (successor) => {
         closeDialog();
         navigate({ conversation: successor });

@@ -172,6 +172,27 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void aListHeedsWhatIsHeldForItsInheritedPeopleAndSoDoesItsRepeat() {
+    String beth = "beth@b.test";
+    federation.enrol(beth);
+    save(new Op.SetParticipant(beth, Role.EDITOR));
+    federation.runFor(ofSeconds(10));
+    federation.linkDown(A);
+    List<Op> ops = List.of(new Op.RemoveParticipant(beth), new Op.SetParticipant(ANN, Role.READER));
+    assertThat(await(write(BOB, "k").apply(PAD, new Change.Plain(ops))))
+        .isEqualTo(new Outcome.Held());
+    var people = Map.of(ALICE, Role.EDITOR, ANN, Role.EDITOR, beth, Role.EDITOR);
+    var wish = new Successor.Wish(PAD, null, null, people, people.keySet());
+
+    Successor next = successorFor(wish, true);
+    Outcome first = await(next.run());
+
+    assertThat(peopleOf(next, BOB))
+        .isEqualTo(Map.of(ALICE, Role.EDITOR, ANN, Role.READER, BOB, Role.OWNER));
+    assertThat(await(successorFor(wish, true).run())).isEqualTo(first);
+  }
+
+  @Test
   void aKeyOfTheOriginPostsInTheSuccessorToo() {
     List<Span> text = List.of(new Span("Down", Attributes.NONE));
     assertThat(await(write(BOB, "status").post(PAD, 0, text)).outcome())

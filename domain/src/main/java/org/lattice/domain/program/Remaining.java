@@ -65,6 +65,11 @@ final class Remaining {
   }
 
   private void lower(String address, @Nullable Role role) {
+    lower(people, address, role);
+  }
+
+  /** To no role, it is a removal. */
+  static void lower(Map<String, Role> people, String address, @Nullable Role role) {
     people.computeIfPresent(
         address, (_, old) -> Lowerings.rank(role) < Lowerings.rank(old) ? role : old);
   }

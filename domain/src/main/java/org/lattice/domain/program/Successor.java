@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,31 @@ public final class Successor {
   private final Write creator;
   private final String id;
 
-  /** What is left out is as in the origin. */
+  /**
+   * What is left out is as in the origin.
+   *
+   * @param inherited those of {@code people} who get no more than they would without that list
+   */
   public record Wish(
       String origin,
       @Nullable String name,
       @Nullable String title,
-      @Nullable Map<String, Role> people) {}
+      @Nullable Map<String, Role> people,
+      Set<String> inherited) {
+    public Wish(
+        String origin,
+        @Nullable String name,
+        @Nullable String title,
+        @Nullable Map<String, Role> people) {
+      this(origin, name, title, people, Set.of());
+    }
+
+    Map<String, Role> peopleGiven(Map<String, Role> remaining) {
+      Map<String, Role> all = new HashMap<>(requireNonNullElse(people, remaining));
+      inherited.forEach(address -> Remaining.lower(all, address, remaining.get(address)));
+      return all;
+    }
+  }
 
   /** {@code files} has, by digest, the numbers of the instalments that name it. */
   private record Plan(List<Instalment.Builder> instalments, SetMultimap<String, Integer> files) {
@@ -131,6 +151,9 @@ public final class Successor {
       String text = part == null ? "" : "=" + part;
       hasher.putInt(text.length()).putUnencodedChars(text);
     }
+    wish.inherited().stream()
+        .sorted()
+        .forEach(address -> hasher.putInt(address.length()).putUnencodedChars(address));
     return new Change.Plain(List.of(new Op.SetAttribute("successor", hasher.hash().toString())));
   }
 
@@ -190,9 +213,7 @@ public final class Successor {
                   ? completedFuture(document.freeze())
                   : services.rewinds().to(wish.origin(), version, aside);
             })
-        .thenCompose(
-            then ->
-                aside.run(() -> plan(then, requireNonNullElse(wish.people(), found)).instalments()))
+        .thenCompose(then -> aside.run(() -> plan(then, wish.peopleGiven(found)).instalments()))
         .thenCompose(
             all -> {
               List<Op> made = Stored.delta(earlier.getCreation()).ops();
@@ -219,7 +240,7 @@ public final class Successor {
   }
 
   private CompletableFuture<Outcome> copy(FrozenConversation origin, Map<String, Role> found) {
-    Map<String, Role> people = requireNonNullElse(wish.people(), found);
+    Map<String, Role> people = wish.peopleGiven(found);
     return domain
         .call(services -> completedFuture(services.ledger().store()))
         .thenCompose(

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -67,7 +68,8 @@ final class WriteCalls {
   private record Continuation(
       @Nullable String name,
       @Nullable String title,
-      @Nullable List<Bodies.Participant> participants) {}
+      @Nullable List<Bodies.Participant> participants,
+      @Nullable List<String> inherited) {}
 
   private record Naming(@Nullable String title, @Nullable Map<String, String> attributes) {}
 
@@ -140,7 +142,7 @@ final class WriteCalls {
   static CompletableFuture<Response> succeed(Call call) {
     Continuation body =
         call.request().bodyBytes() == 0
-            ? new Continuation(null, null, null)
+            ? new Continuation(null, null, null, null)
             : call.request().json(Continuation.class);
     Map<String, Role> people =
         body.participants() == null
@@ -151,12 +153,16 @@ final class WriteCalls {
                         one -> PeopleCalls.address(one.address()),
                         one -> Bodies.role(one.role()),
                         (_, last) -> last));
+    Set<String> inherited =
+        body.inherited() == null
+            ? Set.of()
+            : Set.copyOf(body.inherited().stream().map(PeopleCalls::address).toList());
     Successor successor =
         new Successor(
             call.domain(),
             call.server().loop(),
             caller(call),
-            new Successor.Wish(call.conversation(), body.name(), body.title(), people),
+            new Successor.Wish(call.conversation(), body.name(), body.title(), people, inherited),
             new ReadCalls.OnRenderer(call.server().renderer(), call.address()));
     checkName(successor.id());
     return successor

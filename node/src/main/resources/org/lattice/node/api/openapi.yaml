@@ -618,6 +618,10 @@ paths:
                   type: array
                   description: In place of those who are present. You are an owner in any case.
                   items: { $ref: "#/components/schemas/Participant" }
+                inherited:
+                  type: array
+                  description: Those of `participants` who get no more access than they would without that list.
+                  items: { type: string }
       responses:
         "201": { $ref: "#/components/responses/Saved" }
         default: { $ref: "#/components/responses/Error" }
