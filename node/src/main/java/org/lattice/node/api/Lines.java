@@ -26,6 +26,9 @@ sealed class Lines permits EarlierLines {
   /** No more than the delta will take. A short source can repeat a long link many times. */
   private long size;
 
+  /** The size at which {@link #inThisLine} began, while it runs. */
+  private long joinedFrom = -1;
+
   static Map<String, String> with(Map<String, String> attributes, String key, String value) {
     Map<String, String> more = new TreeMap<>(attributes);
     more.put(key, value);
@@ -56,6 +59,10 @@ sealed class Lines permits EarlierLines {
 
   /** Starts a line, which its marker describes. A plain first line needs none. */
   void start(Map<String, String> marker) {
+    if (joinedFrom >= 0) {
+      add(size > joinedFrom ? " " : "", Map.of());
+      return;
+    }
     if (begun) {
       add("\n", marker);
     } else if (!marker.isEmpty()) {
@@ -71,7 +78,19 @@ sealed class Lines permits EarlierLines {
     int depth = Math.min(indent, RichText.MOST_INDENT);
     Map<String, String> marker = marker("number", indent);
     start(number == numbers[depth] + 1 ? marker : with(marker, "start", Long.toString(number)));
-    numbers[depth] = number;
+    if (joinedFrom >= 0) {
+      add(number + ". ", Map.of());
+    } else {
+      numbers[depth] = number;
+    }
+  }
+
+  /** The lines that it adds go on the present one, with a blank between them. */
+  void inThisLine(Runnable adding) {
+    long outer = joinedFrom;
+    joinedFrom = size;
+    adding.run();
+    joinedFrom = outer;
   }
 
   /** Text without a line break, unless that is a marker. */

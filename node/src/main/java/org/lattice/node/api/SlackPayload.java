@@ -1,5 +1,6 @@
 package org.lattice.node.api;
 
+import static java.util.stream.Collectors.toSet;
 import static org.lattice.node.api.SlackJson.objects;
 import static org.lattice.node.api.SlackJson.text;
 import static org.lattice.node.api.SlackJson.words;
@@ -9,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.lattice.document.Span;
 import org.lattice.node.http.HttpException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Turns what a program would send to one of Slack's incoming webhooks into a message. Fields that
@@ -20,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class SlackPayload {
   private static final Map<String, String> PLAIN = Map.of();
   private static final Map<String, String> BOLD = Map.of("bold", "1");
+  private static final Map<String, String> CHECK = Map.of("line", "check");
 
   /** The parts of a block that are read first, in this order. */
   private static final List<String> PARTS =
@@ -122,12 +126,12 @@ final class SlackPayload {
       case "rich_text_quote" -> rich.section(block, "quote");
       case "rich_text_preformatted" -> rich.section(block, "code");
       case "rich_text_list" -> rich.list(block);
-      default -> parts(block);
+      default -> parts(block, chosenIn(block));
     }
   }
 
   /** Of a kind that is not known here, at least the words and addresses arrive. */
-  private void parts(JsonNode block) {
+  private void parts(JsonNode block, Set<String> chosen) {
     if (block.isArray()) {
       block.forEach(this::block);
     } else if (block.isValueNode()) {
@@ -140,14 +144,58 @@ final class SlackPayload {
     if (block.has("options") || block.has("option_groups")) {
       names.removeAll(CHOSEN);
     }
+    boolean hasTicks = !chosen.isEmpty() || text(block, "type").equals("checkboxes");
     for (String name : names) {
       JsonNode part = block.path(name);
       if (part.isValueNode() && ADDRESSES.contains(name)) {
         link("", text(part));
+      } else if (part.isArray() && name.equals("rows")) {
+        part.forEach(this::row);
+      } else if (part.isArray() && name.equals("option_groups")) {
+        part.forEach(group -> parts(group, chosen));
+      } else if (part.isArray() && name.equals("options") && hasTicks) {
+        part.forEach(option -> option(option, chosen));
       } else if (part.isContainer() || PARTS.contains(name) || isForReaders(block, name)) {
         block(part);
       }
     }
+  }
+
+  private void row(JsonNode row) {
+    if (!row.isArray()) {
+      block(row);
+      return;
+    }
+    lines.start(PLAIN);
+    String separator = "";
+    for (JsonNode cell : row) {
+      lines.add(separator, PLAIN);
+      lines.inThisLine(() -> block(cell));
+      separator = " | ";
+    }
+  }
+
+  private void option(JsonNode option, Set<String> chosen) {
+    lines.start(chosen.contains(keyOf(option)) ? Lines.with(CHECK, "checked", "1") : CHECK);
+    if (option instanceof ObjectNode whole && whole.has("text")) {
+      lines.inThisLine(() -> block(whole.path("text")));
+      block(whole.deepCopy().remove(List.of("text", "value")));
+    } else {
+      lines.inThisLine(() -> block(option));
+    }
+  }
+
+  private static Set<String> chosenIn(JsonNode control) {
+    return CHOSEN.stream()
+        .filter(control::hasNonNull)
+        .map(control::path)
+        .flatMap(given -> given.isArray() ? given.values().stream() : Stream.of(given))
+        .map(SlackPayload::keyOf)
+        .collect(toSet());
+  }
+
+  private static String keyOf(JsonNode option) {
+    return (option.has("value") ? option.path("value") : option).toString();
   }
 
   /** Beside a text, a value is for the sender's own use. */

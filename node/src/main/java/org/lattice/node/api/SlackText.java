@@ -12,20 +12,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 
 /** Slack's "mrkdwn", which is not Markdown. Whatever is no markup in it stays text. */
 final class SlackText {
   private static final String FENCE = "```";
-  private static final Pattern QUOTE = Pattern.compile("(>|&gt;) ?");
+
+  /** Before an equals sign or an amount, it is a comparison. */
+  private static final Pattern QUOTE =
+      Pattern.compile("(>|&gt;)(?!=|\\d++(?:\\.\\d++)?+(?![-:/.)])) ?");
+
+  private static final Pattern SCHEME = Pattern.compile("(?i)https?://");
   private static final Set<String> EVERYONE = Set.of("!channel", "!here", "!everyone");
 
   private static final String DATE = "!date^";
-
-  /** After a bare address, these belong to the sentence. */
-  private static final CharMatcher PUNCTUATION = CharMatcher.anyOf(".,;:!?)]'\"…”’»。、，！？）");
 
   private static final CharMatcher MARKS = CharMatcher.anyOf("*_~");
   private static final List<String> STYLES = List.of("bold", "italic", "strike");
@@ -44,19 +45,16 @@ final class SlackText {
             (?:\\|(?<label>[^<>]*+))?>
           | (?<other><[a-z][a-z0-9+.-]*+:[^<>|\\s]++ (?:\\|[^<>]*+)?>)
           | (?<url>(?<=<)https?://[^\\s<>`|]++
-            | https?://[^\\s<>`]+? (?=[\\s<>`] | &[lg]t; | \\z))
+            | https?://[^\\s<>`]+? (?=[\\s<>`。、，；：！？「」『』（）“”] | &[lg]t; | \\z))
           | (?<unlinked>://[^\\s<>`]++)
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
-  /**
-   * A style ends at the next mark of its kind, so that a line of stray marks takes linear time. A
-   * path's wildcard opens none.
-   */
+  /** A style ends at the next mark of its kind, so that a line of stray marks takes linear time. */
   private static final Pattern STYLE =
       Pattern.compile(
           """
-          (?<![\\p{L}\\p{N}*]) (?!(?<=/)\\*[/.]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s[*_~]{0,2})
+          (?<![\\p{L}\\p{N}*]) \\* (?<bold>[^*\\s][^*]*+) (?<!\\s[*_~]{0,2})
             \\* (?![\\p{L}\\p{N}*])
           | (?<![\\p{L}\\p{N}_]) _ (?<italic>[^_\\s][^_]*+) (?<!\\s[*_~]{0,2})
             _ (?![\\p{L}\\p{N}_])
@@ -65,7 +63,36 @@ final class SlackText {
           """,
           Pattern.COMMENTS);
 
+  /** What {@link #STYLE} finds is no style if its marks are operators or wildcards. */
+  private static final Pattern OPERATORS =
+      Pattern.compile(
+          """
+          [\\p{Punct}\\s]++                                         # *:*
+          | (?<=[=!.\\\\] | (?<![*_~])/ | [\\p{L}\\p{N}]-) .*+      # name=*db*
+          | (?<=[\\p{Punct}&&[^*_~]]) . [-./\\\\=:|"'] .*+          # "*" or "a:*"
+          | (?<=\\)) . \\( .*+                                      # (a)*(b)*(c)
+          | . [)\\]},;] .*+                                         # SELECT *, a.*
+          | .* [-(\\[{/\\\\=] .                                     # *args in /tmp/*
+          | .* [,:;.!|"'] . (?=[-./"']{1,3} [\\p{L}\\p{N}])         # ~/a:~/b
+          | . (?:[-/] | \\.(?!\\.)) .* (?:[,.|"'] . | \\) . (?=\\()) # *.c or a.*
+          """,
+          Pattern.COMMENTS | Pattern.DOTALL);
+
   private final Lines lines;
+
+  /** A line with its units masked. */
+  private record Reading(Matcher style, Matcher operators) {
+    static Reading of(char[] masked) {
+      String line = new String(masked);
+      return new Reading(
+          STYLE.matcher(line).useTransparentBounds(true),
+          OPERATORS.matcher(line).useTransparentBounds(true));
+    }
+
+    boolean hasStyleAt(int from, int end) {
+      return style.region(from, end).lookingAt() && !operators.region(from, style.end()).matches();
+    }
+  }
 
   SlackText(Lines lines) {
     this.lines = lines;
@@ -126,15 +153,12 @@ final class SlackText {
       String whole =
           unit.group("url") == null && unit.group("unlinked") == null
               ? unit.group()
-              : MARKS.or(PUNCTUATION).trimTrailingFrom(unit.group());
+              : MARKS.or(BareAddress.PUNCTUATION).trimTrailingFrom(unit.group());
       Arrays.fill(withTails, unit.start(), unit.start() + whole.length(), MASK);
     }
     // The marks at the end of a bare address open no style, and close one only if nothing else
     // does.
-    List<Matcher> readings =
-        Stream.of(masked, withTails)
-            .map(one -> STYLE.matcher(new String(one)).useTransparentBounds(true))
-            .toList();
+    List<Reading> readings = List.of(Reading.of(masked), Reading.of(withTails));
     int at = 0;
     for (int from = 0; from < masked.length; from = Math.max(at, from + 1)) {
       Matcher found = MARKS.matches(masked[from]) ? styleAt(readings, from, masked.length) : null;
@@ -149,9 +173,10 @@ final class SlackText {
     units(text.substring(at), style, /* withCode= */ true);
   }
 
-  private static @Nullable Matcher styleAt(List<Matcher> readings, int from, int end) {
+  private static @Nullable Matcher styleAt(List<Reading> readings, int from, int end) {
     return readings.stream()
-        .filter(one -> one.region(from, end).lookingAt())
+        .filter(one -> one.hasStyleAt(from, end))
+        .map(Reading::style)
         .findFirst()
         .orElse(null);
   }
@@ -163,7 +188,7 @@ final class SlackText {
       if (withCode && found.group("code") != null) {
         lines.add(unescape(found.group("code")), with(style, "code", "1"));
       } else if (found.group("url") != null) {
-        bareAddress(unescape(found.group()), style);
+        bareAddresses(unescape(found.group()), style);
       } else if (found.group("target") != null) {
         String label = Strings.nullToEmpty(found.group("label"));
         reference(unescape(found.group("target")), unescape(label), style);
@@ -174,21 +199,14 @@ final class SlackText {
     lines.add(unescape(text.substring(at)), style);
   }
 
-  /** A final bracket is part of it if its pair is. */
-  private void bareAddress(String text, Map<String, String> style) {
-    int end = PUNCTUATION.trimTrailingFrom(text).length();
-    int open = 0;
-    for (int i = 0; i < text.length(); i++) {
-      char next = text.charAt(i);
-      if (next == '(' || next == '[') {
-        open++;
-      } else if (open > 0 && (next == ')' || next == ']')) {
-        open--;
-        end = Math.max(end, i + 1);
-      }
+  private void bareAddresses(String text, Map<String, String> style) {
+    int at = 0;
+    for (Matcher scheme = SCHEME.matcher(text); scheme.find(at); ) {
+      lines.add(text.substring(at, scheme.start()), style);
+      at = BareAddress.end(text, scheme.start());
+      lines.addLink("", text.substring(scheme.start(), at), style);
     }
-    lines.addLink("", text.substring(0, end), style);
-    lines.add(text.substring(end), style);
+    lines.add(text.substring(at), style);
   }
 
   /** What is written {@code <target|label>}. One of Slack's own ids with no label stays so. */

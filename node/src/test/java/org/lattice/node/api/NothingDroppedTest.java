@@ -3,8 +3,10 @@ package org.lattice.node.api;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
@@ -17,6 +19,7 @@ import org.commonmark.parser.Parser;
 import org.commonmark.renderer.html.HtmlRenderer;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Span;
+import org.lattice.node.http.Json;
 
 /** Seeded random posts, in which no two words or addresses are alike. Each must arrive whole. */
 class NothingDroppedTest {
@@ -40,6 +43,35 @@ class NothingDroppedTest {
 
       assertThat(text(spans)).as("%s", payload).contains(words);
       assertThat(links(spans)).as("%s", payload).hasSameElementsAs(addresses);
+    }
+  }
+
+  @Test
+  void aHookKeepsOperatorsWildcardsAndQuotedAddresses() {
+    for (int seed = 0; seed < 10 * SEEDS; seed++) {
+      begin(seed);
+      String sent = some("\n", () -> some(oneOf(" ", ", ", " or "), this::technical));
+      List<Span> spans = SlackPayload.parse(Json.MAPPER.writeValueAsString(Map.of("text", sent)));
+
+      assertThat(text(spans)).isEqualTo(sent);
+      assertThat(links(spans)).as("%s", sent).isEqualTo(addresses);
+    }
+  }
+
+  @Test
+  void aHookKeepsEachCellInItsRowAndColumn() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      begin(seed);
+      String table = word("") + " | " + some("\n", () -> some(" | ", () -> fill("", "$W")));
+      String rows =
+          Splitter.on('\n')
+              .splitToStream(table)
+              .map(row -> Splitter.on(" | ").splitToStream(row).map(this::cell).toList())
+              .toList()
+              .toString();
+      String payload = "{'blocks':[{'type':'table','rows':%s}]}".formatted(rows);
+
+      assertThat(text(SlackPayload.parse(payload.replace('\'', '"')))).isEqualTo(table);
     }
   }
 
@@ -68,6 +100,63 @@ class NothingDroppedTest {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     words.clear();
     addresses.clear();
+  }
+
+  /** What alerts quote without backticks. */
+  private String technical() {
+    return fill(
+        """
+        $W{$W=~"$W",$W!~"/$W"}
+        $W =~ /$W/
+        $W!~'$W'
+        count(*)
+        SELECT *, $W.*
+        *.$W,*.$W
+        *.$W|*.$W
+        C:\\*.$W
+        /$W/*
+        /$W/*$W*
+        /*$W*/
+        **/*.$W
+        $W-*-$W-*
+        *-$W
+        '.*$W.*'
+        $W=*$W*
+        $W=*:*
+        *:*
+        *-*-*
+        */5 * * * *
+        {"$W":["*"],"$W":"$W:*"}
+        f(*$W,**$W)
+        (2*3)*(4*5)
+        ~/$W:~/$W
+        ~5
+        HEAD~1
+        f(_, $W, _)
+        _$W
+        __$W__
+        >= 90%
+        >90%
+        {"$W":"$A","$W":"$W $A"}
+        {'$W':'$A','$W':500}
+        "{\\"$W\\":\\"$A\\"}"
+        [$W]($A),$W
+        {$W=$A}
+        $A,$A
+        $A。次は再起動
+        「$A」$W
+        """
+            .lines()
+            .toArray(String[]::new));
+  }
+
+  private String cell(String text) {
+    String rich = "{'type':'rich_text_section','elements':[{'type':'text','text':'#'}]}";
+    return oneOf(
+            "{'type':'raw_text','text':'# '}",
+            "{'type':'rich_text','elements':[" + rich + "]}",
+            text.isEmpty() ? "null" : "'#'")
+        .replace("#", text);
   }
 
   private String block() {
@@ -101,6 +190,7 @@ class NothingDroppedTest {
     return switch (sign) {
       case "W" -> word("");
       case "U" -> address(oneOf("", "-*", "_", "/~", "?a&b"));
+      case "A" -> address(oneOf("", "_(a)", "?q={\"a\":[\"b\"]}", "?q=\"a\"&b", "/it's", "/駅"));
       case "M" -> some("\\n", () -> oneOf("", "> ", "*.log ", "_tmp ") + markup("*_~"));
       case "P" -> fill("{'type':'plain_text','text':'$W'}");
       case "C" ->

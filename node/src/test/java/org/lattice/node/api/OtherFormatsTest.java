@@ -305,8 +305,44 @@ class OtherFormatsTest {
                   {'type':'actions','elements':[{'type':'datepicker','initial_date':'2027-01-09'},
                     {'type':'external_select','initial_option':{'text':'Bob'}},
                     {'type':'static_select','initial_option':{'text':'Cy'},'options':[{'text':'Cy'}]}]}]}"""))
-        .isEqualTo("42¶error¶2027-01-09¶Bob¶Cy");
+        .isEqualTo("42¶error¶2027-01-09¶Bob{checked=1, line=check|¶}Cy");
     assertThatThrownBy(() -> slack("{'text':'a','text':'b'}")).hasMessageContaining("Duplicate");
+  }
+
+  @Test
+  void aChecklistKeepsItsTicks() {
+    assertThat(
+            slack(
+                """
+                {'blocks':[{'type':'checkboxes','initial_options':[{'text':'drain','value':'d'}],
+                  'options':[{'text':{'type':'mrkdwn','text':'*backup*'},'description':'db1','value':'b'},
+                    {'text':{'type':'plain_text','text':'drain'},'value':'d'}]},
+                  {'type':'static_select','initial_option':{'text':'b'},
+                    'option_groups':[{'label':'eu','options':[{'text':'a'},{'text':'b'}]}]}]}"""))
+        .isEqualTo(
+            """
+            {first=1, line=check|¶}{bold=1|backup}¶db1{checked=1, line=check|¶}drain\
+            ¶eu{line=check|¶}a{checked=1, line=check|¶}b""");
+  }
+
+  @Test
+  void aStyleMayTouchPunctuation() {
+    for (String text :
+        List.of(
+            "*Status:* up",
+            "Status:*up*",
+            ":fire:*[FIRING:1]*",
+            "(*up*).",
+            "*/health* is down",
+            "*.NET build*",
+            "*-5%*",
+            "-*up*",
+            "*Done!*,",
+            "*🔥*",
+            "「*再起動*」")) {
+      assertThat(markup(text)).isEqualTo(text.replaceAll("\\*(.*)\\*", "{bold=1|$1}"));
+    }
+    assertThat(markup(">up\\n>1. go")).isEqualTo("{first=1, line=quote|¶}up{line=quote|¶}1. go");
   }
 
   private static String part(String name, String value) {
