@@ -22,7 +22,7 @@ def story(rig: Rig) -> str | None:
     for goal in [20] if CONTROL else [224]:
         while (have := count(node)) < goal:
             shards = node.admin("GET", "/shards")[1]["shards"]
-            widest = max(shards[1:] or shards, key=lambda it: it["to"] - it["from"])["shard"]
+            widest = max(shards[1:] or shards, key=lambda it: int(it["to"] - it["from"]))["shard"]
             said = node.admin("POST", f"/shards/{widest}/halve?shards={have}")
             need(said[0] in (204, 409, 503), str(said))
             if said[0] == 204:
@@ -32,9 +32,9 @@ def story(rig: Rig) -> str | None:
         node.cli("restore", first)
         alpha.start()
         print(goal, node.cli("backup", whole := rig.folder / f"whole{goal}"))
-        code, said = node.cli("backup", rig.folder / "changes", "--since", whole, check=False)
+        code, words = node.cli("backup", rig.folder / "changes", "--since", whole, check=False)
         if code:
-            return f"with {goal} shards: {said:.300}"
+            return f"with {goal} shards: {words:.300}"
     return None
 
 
