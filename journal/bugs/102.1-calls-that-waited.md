@@ -14,4 +14,4 @@
 
 **Tests.** The tester's seven scripts in `tests/system`, which it saw fail. `PushTest` failed before too. `ScimTest`'s new case was run only after the fix.
 
-**Cost.** A client that closes its half of the connection can no longer set a title or mute. A dismissal waits at most 3 s to hear whether it must name an heir.
+**Cost.** A client that closes its half of the connection can no longer set a title or mute.

@@ -3,8 +3,6 @@ before his server has heard of that, without waiting, as the app does. That is r
 `last_owner`, though he may leave.
 
 --control reads the conversation first.
-
-Tags: known issue
 """
 
 import links

@@ -49,11 +49,6 @@ public final class Dismissals {
         .orElse(ops);
   }
 
-  /** Whether a dismissal would name no heir now, but would once the account is the last owner. */
-  public boolean mayLackHeir(String address) {
-    return !hasWritten(address) && heirOf(address).isEmpty();
-  }
-
   /** Whether the account has done more in it than dismiss invitations. */
   boolean hasWritten(String address) {
     return !document.lastVersionsOf(address, MOST_IN_A_ROW).stream()
@@ -61,7 +56,8 @@ public final class Dismissals {
         .allMatch(Departures::is);
   }
 
-  private Optional<String> heirOf(String address) {
+  /** Whom the account's dismissal must make owner, if anyone. */
+  public Optional<String> heirOf(String address) {
     return document.role(address) != Role.OWNER || hasWritten(address)
         ? Optional.empty()
         : Departures.heirs(ledger, document, address)

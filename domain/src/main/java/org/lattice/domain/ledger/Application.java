@@ -109,6 +109,9 @@ final class Application {
     effects.touch();
     ledger.refusals().record(copy, refusal);
     refused.forEach(delta -> effects.keep(delta, refusal, copy.timeMillis));
+    if (effects.format >= 5) {
+      refused.forEach(delta -> HandBacks.noteRefused(effects, delta, refusal.getCode()));
+    }
     effects.announce(listener -> listener.refused(copy, refusal));
   }
 

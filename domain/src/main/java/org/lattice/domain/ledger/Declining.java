@@ -11,8 +11,6 @@ import org.lattice.document.Delta;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
-import org.lattice.document.Role;
-import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -29,11 +27,7 @@ public final class Declining {
   private Declining() {}
 
   public static Delta of(String address, long version, ByteString hash, @Nullable String heir) {
-    Op leave = new Op.RemoveParticipant(address);
-    List<Op> ops =
-        heir == null
-            ? List.of(leave)
-            : List.of(RoleChangeMark.OP, new Op.SetParticipant(heir, Role.OWNER), leave);
+    List<Op> ops = Departures.ops(address, heir);
     return Delta.of(
         new WriterId(address, writer(hash, heir)), 1, version, hash, ByteString.EMPTY, ops);
   }

@@ -25,6 +25,13 @@ public final class Departures {
     return endsByLeaving(delta) && (delta.ops().size() == 1 || heirOf(delta) != null);
   }
 
+  static List<Op> ops(String address, @Nullable String heir) {
+    Op leave = new Op.RemoveParticipant(address);
+    return heir == null
+        ? List.of(leave)
+        : List.of(RoleChangeMark.OP, new Op.SetParticipant(heir, Role.OWNER), leave);
+  }
+
   /** Null unless the delta is a departure with one. */
   static @Nullable String heirOf(Delta delta) {
     List<Op> ops = delta.ops().stream().filter(op -> !op.equals(RoleChangeMark.OP)).toList();

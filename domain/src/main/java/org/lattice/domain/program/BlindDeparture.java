@@ -14,6 +14,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
+import org.lattice.domain.ledger.HandBacks;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -85,9 +86,10 @@ final class BlindDeparture {
   }
 
   private @Nullable Outcome search(ConversationCopy copy) {
+    WriterId handBack = HandBacks.writerAfter(delta.writer());
     Segment segment = ledger.histories().after(copy, searched);
     for (Version version : segment.versionsAfter(searched)) {
-      if (version.writer().equals(delta.writer())) {
+      if (version.writer().equals(delta.writer()) || version.writer().equals(handBack)) {
         requireSameRequest(isDeparture(version.entry().delta()));
         return new Outcome.Saved(version.number(), version.hash());
       }
@@ -98,15 +100,17 @@ final class BlindDeparture {
 
   private @Nullable Outcome submit(ConversationCopy copy) {
     Outcome refused = refusal(copy);
-    if (refused != null) {
-      return refused;
-    }
     resting = true;
     long waitedNanos = services.loop().nanos() - startNanos;
+    boolean waits = waitedNanos < caller.waitMillis() * MILLI;
+    if (refused != null) {
+      Outcome outcome = DismissalOutcome.unsaved(ledger, copy, searched, delta.writer(), refused);
+      return waits && outcome instanceof Outcome.Held ? null : outcome;
+    }
     Delta held = copy.outbox().find(delta.writer(), 1);
     if (held != null) {
       requireSameRequest(isDeparture(held));
-      return waitedNanos >= caller.waitMillis() * MILLI ? new Outcome.Held() : null;
+      return waits ? null : new Outcome.Held();
     }
     // One who is leaving is not listed, so this takes no share of the outbox worth counting.
     if (!ledger.access().lists(copy, caller.address())) {

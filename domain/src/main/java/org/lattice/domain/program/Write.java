@@ -39,7 +39,6 @@ import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.platform.Loop;
-import org.lattice.protocol.proto.ClientProto.Status;
 
 /**
  * One write by a program: the only delta of a writer whose id comes from the caller's key. A repeat
@@ -49,9 +48,6 @@ import org.lattice.protocol.proto.ClientProto.Status;
 public final class Write {
   private static final int NAME_LENGTH = 24;
 
-  /** Well within the time after which a node drops a write. */
-  private static final long MOST_ASKING_MILLIS = 3000;
-
   /** A sibling of release 0.4.0 knows only one id for a key's message. */
   private static final int FORMAT_WITH_SUCCESSORS_IDS = 5;
 
@@ -59,9 +55,6 @@ public final class Write {
   private final Loop loop;
   private final Caller caller;
   private final WriterId writer;
-
-  /** What is left of the caller's. */
-  private long waitMillis;
 
   /**
    * Who writes.
@@ -96,7 +89,6 @@ public final class Write {
     this.domain = domain;
     this.loop = loop;
     this.caller = caller;
-    this.waitMillis = caller.waitMillis();
     this.writer = new WriterId(caller.address(), id("writer"));
   }
 
@@ -152,16 +144,20 @@ public final class Write {
 
   private CompletableFuture<Outcome> applyToDocument(String conversation, Change change) {
     Change asked = unlikeCreation(conversation, change);
+    long waitUntilNanos = loop.nanos() + caller.waitMillis() * MILLI;
     return decide(
-        conversation,
-        asked,
-        () ->
-            new Absence(domain, caller.address(), conversation)
-                .confirm(
-                    Absence::isReason,
-                    () ->
-                        learnWhetherLastOwner(conversation, asked)
-                            .thenCompose(_ -> applyChecked(conversation, asked, null))));
+            conversation,
+            asked,
+            () ->
+                new Absence(domain, caller.address(), conversation)
+                    .confirm(Absence::isReason, () -> applyChecked(conversation, asked, null)))
+        .thenCompose(
+            outcome ->
+                isLeaving(asked)
+                    ? new DismissalOutcome(
+                            new Reads(domain, caller.address()), loop, writer, waitUntilNanos)
+                        .after(conversation, outcome)
+                    : completedFuture(outcome));
   }
 
   /**
@@ -357,41 +353,6 @@ public final class Write {
         });
   }
 
-  /** A dismissal must name an heir if so. It gives the host half of its wait to say. */
-  private CompletableFuture<Boolean> learnWhetherLastOwner(String conversation, Change change) {
-    String address = caller.address();
-    if (waitMillis == 0 || !isLeaving(change)) {
-      return completedFuture(false);
-    }
-    return withDocument(
-        conversation,
-        (services, document) -> {
-          ConversationCopy copy = services.ledger().conversation(conversation);
-          if (isRepeat(services, document)
-              || !Reads.admits(services, document, address)
-              || services.copies().hostStatus(copy).getState() != Status.State.LIVE
-              || !new Dismissals(services.ledger(), document).mayLackHeir(address)) {
-            return completedFuture(false);
-          }
-          long startNanos = loop.nanos();
-          CompletableFuture<Boolean> heard = new CompletableFuture<>();
-          Loop.Timer timer =
-              loop.schedule(
-                  Math.min(waitMillis / 2, MOST_ASKING_MILLIS) * MILLI,
-                  () -> heard.complete(false));
-          var _ =
-              services
-                  .copies()
-                  .awaitHostHead(copy, address, _ -> false)
-                  .whenComplete((_, failure) -> heard.complete(failure == null));
-          return heard.whenComplete(
-              (_, _) -> {
-                timer.cancel();
-                waitMillis = Math.max(0, waitMillis - (loop.nanos() - startNanos) / MILLI);
-              });
-        });
-  }
-
   /**
    * A delta depends on the copy that it is made from. So if the key's first try turns up only
    * during the attempt, the request is held against that anew.
@@ -422,6 +383,11 @@ public final class Write {
   private CompletableFuture<Outcome> applyTo(
       Services services, Conversation document, Change change, @Nullable ReplyCheck passed) {
     String conversation = document.id();
+    Outcome handedBack =
+        isLeaving(change) ? DismissalOutcome.handedBack(services.ledger(), document, writer) : null;
+    if (handedBack != null) {
+      return completedFuture(handedBack);
+    }
     checkDenial(services, document, change);
     boolean admitted = Reads.admits(services, document, caller.address());
     if (!isRepeat(services, document)) {
@@ -624,7 +590,7 @@ public final class Write {
 
   /** Once the key is known to be taken, another delta can only be recognised, never applied. */
   private CompletableFuture<Outcome> submit(String conversation, List<Delta> deltas) {
-    return new Submission(loop, waitMillis)
+    return new Submission(loop, caller.waitMillis())
         .submit(domain, caller.token(), conversation, deltas.getFirst())
         .exceptionallyCompose(
             failure ->

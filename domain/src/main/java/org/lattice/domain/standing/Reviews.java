@@ -18,8 +18,10 @@ import org.lattice.document.Ops;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
+import org.lattice.domain.inbox.Dismissals;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.HandBacks;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -80,11 +82,14 @@ final class Reviews implements Standings.Table {
     if (awaitsRest(copy, keys)) {
       return skip();
     }
+    if (ledger.documents().isTooLarge(copy)) {
+      dismissals(copy, keys).forEach(dismissal -> settle(copy, dismissal));
+    }
     try {
       if (ledger.documents().advance(copy)) {
         return true;
       }
-      if (declines(copy, keys) || awaitsDirectory(copy, keys)) {
+      if (handsBack(copy, keys) || declines(copy, keys) || awaitsDirectory(copy, keys)) {
         return skip();
       }
       Set<String> missing = missing(copy, keys);
@@ -143,6 +148,35 @@ final class Reviews implements Standings.Table {
       more |= declines.step(copy, address(copy, key), delta -> submit(copy, delta));
     }
     return more;
+  }
+
+  private List<WriterId> dismissals(ConversationCopy copy, List<byte[]> keys) {
+    return keys.stream()
+        .flatMap(key -> HandBacks.due(ledger.store(), copy.id(), address(copy, key)).stream())
+        .toList();
+  }
+
+  private boolean handsBack(ConversationCopy copy, List<byte[]> keys) {
+    List<WriterId> due = dismissals(copy, keys);
+    due.forEach(dismissal -> handBack(copy, dismissal));
+    return !due.isEmpty();
+  }
+
+  private void handBack(ConversationCopy copy, WriterId dismissal) {
+    if (!isTaken(ledger, copy, HandBacks.writerAfter(dismissal))) {
+      var heir = new Dismissals(ledger, ledger.documents().of(copy)).heirOf(dismissal.author());
+      heir.ifPresent(one -> submit(copy, HandBacks.after(copy.id(), dismissal, one)));
+      // The refusal may have overtaken the promotion.
+      if (heir.isPresent()
+          || (copy.stop() == null && !current.isCurrent(copy, dismissal.author()))) {
+        return;
+      }
+    }
+    settle(copy, dismissal);
+  }
+
+  private void settle(ConversationCopy copy, WriterId dismissal) {
+    leader.accept(Stored.write(Stored.delete(HandBacks.key(copy.id(), dismissal))));
   }
 
   /**

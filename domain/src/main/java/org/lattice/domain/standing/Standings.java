@@ -3,6 +3,7 @@ package org.lattice.domain.standing;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.function.Consumer;
+import org.lattice.document.Refusal;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -12,6 +13,7 @@ import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto;
 
 /**
  * While this node leads, works through the tables of standings to review. The work is in the store
@@ -69,6 +71,13 @@ public final class Standings implements Ledger.Listener {
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
     if (!segment.outline().messagesOnly()) {
+      reviews.wake();
+    }
+  }
+
+  @Override
+  public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
+    if (refusal.getCode().equals(Refusal.LAST_OWNER)) {
       reviews.wake();
     }
   }
