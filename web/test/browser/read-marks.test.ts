@@ -2,6 +2,7 @@ import { expect, test } from "vitest";
 import { attributesOf, HttpApi } from "../../src/client";
 import { typeAt } from "../support/documents";
 import { BOB, credentialsOf, homeOf, saved, startConversation } from "../support/federation";
+import { mention } from "../support/mentions";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 
@@ -176,3 +177,60 @@ test("a style that crossed a message's deletion does not hold the mark back", as
     )
     .toMatchObject({ unread: 0, readVersion: alice.version });
 });
+
+test("a first visit points to a mention that the list has yet to hear of", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Old"));
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  const bob = await Person.arrive(BOB);
+  const link = bob.page.locator(`a[href="#/${alice.id}"]`);
+  await link.waitFor();
+  await bob.page.route(
+    ({ pathname }) => pathname.endsWith("/conversations"),
+    (route) => route.abort(),
+  );
+  await mention(alice, BOB, "approve this");
+  alice.edit((edits) => edits.post("step\n".repeat(200)));
+  await saved(alice);
+  await expect
+    .poll(async () => (await api.changes(alice.id, alice.version - 1, 1)).changes)
+    .toHaveLength(1);
+  await link.click();
+  await bob.reads("1 new above");
+  expect((await api.attention(alice.id)).mention).toBeDefined();
+});
+
+test.each(["open", "cut off", "closed"])(
+  "a mention far up a long message stays unread until it is seen, if the page was %s",
+  async (state) => {
+    const text = `Owner: \n${"step\n".repeat(200)}end`;
+    const alice = await startConversation([BOB], (edits) => edits.post(text));
+    const runbook = alice.document?.messages[0] ?? expect.unreachable();
+    const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+    const readVersion = async () => (await api.attention(alice.id)).readVersion;
+    const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+    await expect.poll(readVersion).toBe(alice.version);
+    if (state === "cut off") bob.linked = false;
+    if (state === "closed") {
+      await bob.page.goto("/#/");
+      await bob.message(0).waitFor({ state: "detached" });
+    }
+    alice.edit((edits) => typeAt(text.length, "!")(edits, runbook));
+    await saved(alice);
+    const call = { text: "@bob", attributes: attributesOf({ mention: BOB }) };
+    alice.edit((edits) => edits.insert(runbook, runbook.items.before(7), [call]));
+    await saved(alice);
+    await expect.poll(async () => (await api.attention(alice.id)).mention).toBeDefined();
+    if (state === "cut off") bob.linked = true;
+    if (state === "closed") await bob.page.goto(`/#/${alice.id}`);
+
+    await bob.reads("1 new above");
+    expect(await readVersion()).toBeLessThan(alice.version);
+    await bob.button("1 new above").click();
+    await expect.poll(readVersion).toBe(alice.version);
+
+    await bob.editor(0).getByText("end!").scrollIntoViewIfNeeded();
+    alice.edit((edits) => typeAt(text.length, "?")(edits, runbook));
+    await saved(alice);
+    await expect.poll(readVersion).toBe(alice.version);
+  },
+);

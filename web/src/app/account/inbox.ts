@@ -133,9 +133,15 @@ export class Inbox {
     // The list may be older than what is shown, as after an outage.
     const isKnown = listed && (listed.unread > 0 || listed.version >= shownVersion);
     if (isKnown) return listed.unread > 0 ? listed.readVersion : undefined;
-    // During an upgrade, a node of 0.3.0 has only the list.
-    const entry = await this.api.attention(id).catch(() => this.api.unreadEntry(id));
+    const entry = await this.askFor(id);
     return entry && entry.readVersion < shownVersion ? entry.readVersion : undefined;
+  }
+
+  /** The last unread mention, by a source that is no older than what is shown. */
+  async mentionIn(id: string, shownVersion: number): Promise<InboxEntry["mention"]> {
+    const listed = this.entry(id);
+    if (listed && listed.version >= shownVersion) return listed.mention;
+    return (await this.askFor(id))?.mention;
   }
 
   /** The people in the conversations that are listed, the latest first. */
@@ -152,6 +158,11 @@ export class Inbox {
 
   private get isNarrowed(): boolean {
     return this.query.peek().trim() !== "" || this.tab.peek() !== "All";
+  }
+
+  /** During an upgrade, a node of 0.3.0 has only the list. */
+  private askFor(id: string) {
+    return this.api.attention(id).catch(() => this.api.unreadEntry(id));
   }
 
   private async loadUnlisted(): Promise<void> {

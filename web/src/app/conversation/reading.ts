@@ -81,8 +81,7 @@ async function findUnread(stage: Stage, { id, version }: Conversation): Promise<
       if (readVersion === undefined) return { news: new Map() };
       if (readVersion === 0) {
         // What was there before a first visit is no news, unless it calls for the visitor.
-        const { mention } =
-          inbox.entry(id) ?? (await stage.session.api.attention(id).catch(() => undefined)) ?? {};
+        const mention = await inbox.mentionIn(id, version);
         const news = new Map(mention && [[mention.message, mention.version - 1]]);
         const calling = mention?.everyone ? lastToCall(stage) : undefined;
         return { news: calling ? news.set(calling, 0) : news, calling };

@@ -1,6 +1,7 @@
 import { signal } from "@preact/signals";
 import { Listeners } from "../../client";
 import { fold, highlight, wordsOf } from "../ui/highlight";
+import { noteCalls, type Side, sightCalls, unseenCalls } from "./calls";
 import { isGone, type Row } from "./outline";
 import type { Stage } from "./stage";
 import type { Found, News } from "./unread";
@@ -21,14 +22,16 @@ class Trail {
     rows: readonly Row[],
     firstInView: number,
     lastInView: number,
+    sides?: ReadonlyMap<number, Side | undefined>,
   ): void {
     const above: number[] = [];
     const below: number[] = [];
     if (ids.size > 0) {
       rows.forEach(({ message }, index) => {
         if (!ids.has(message.id) || isGone(message)) return;
-        if (index < firstInView) above.push(message.id);
-        if (index > lastInView) below.push(message.id);
+        const side = sides?.get(message.id);
+        if (index < firstInView || side === "above") above.push(message.id);
+        if (index > lastInView || side === "below") below.push(message.id);
       });
     }
     [this.above.count.value, this.above.nearest] = [above.length, above.at(-1)];
@@ -38,7 +41,7 @@ class Trail {
 
 /** Points to what is off the screen: in a tree of messages, news can turn up anywhere. */
 export class Signposts {
-  /** Messages that others have changed, and that have not been on the screen since. */
+  /** Messages that others have changed, until they and their new calls have been on the screen. */
   readonly unseen: News = new Map();
   /** Fires when some of those have been seen. */
   readonly sightings = new Listeners();
@@ -62,11 +65,15 @@ export class Signposts {
   }
 
   /** What was new when the conversation opened. */
-  addNews({ news, guessedFrom }: Found): void {
+  addNews({ news, calls, guessedFrom }: Found): void {
     this.guessedFrom = guessedFrom;
-    for (const [id, version] of news) this.unseen.set(id, version);
+    for (const [id, version] of news) {
+      this.unseen.set(id, version);
+      const [message, places] = [this.stage.document.message(id), calls?.get(id)];
+      if (message && places?.length !== 0) noteCalls(message, this.stage.author, places);
+    }
     // The conversation may have been left meanwhile.
-    if (!this.stage.list) for (const id of this.early ?? []) this.unseen.delete(id);
+    if (!this.stage.list) for (const id of this.early ?? []) this.see(id);
     this.early = undefined;
     this.update();
   }
@@ -79,6 +86,7 @@ export class Signposts {
   }
 
   markAllRead(): void {
+    for (const id of this.unseen.keys()) this.stage.document.message(id)?.forgetMentions();
     this.unseen.clear();
     this.news.update(this.unseen, [], 0, 0);
     this.sightings.notify();
@@ -103,13 +111,19 @@ export class Signposts {
     const inView = list.inView();
     const [first, last] = [inView[0], inView.at(-1)];
     if (first === undefined || last === undefined) return;
-    const shown = document.hidden ? [] : rows.slice(first, last + 1).map((row) => row.message.id);
-    this.early &&= shown;
+    const shown = document.hidden ? [] : rows.slice(first, last + 1).map((row) => row.message);
+    this.early &&= shown.map(({ id }) => id);
     const { size } = unseen;
-    for (const id of shown) unseen.delete(id);
-    this.news.update(unseen, rows, first, last);
+    const sides = new Map(shown.map((message) => [message.id, sightCalls(this.stage, message)]));
+    for (const { id } of shown) this.see(id);
+    this.news.update(unseen, rows, first, last, sides);
     this.matches.update(matched, rows, first, last);
     if (unseen.size < size) this.sightings.notify();
+  }
+
+  private see(id: number): void {
+    const message = this.stage.document.message(id);
+    if (!message || unseenCalls(message, this.stage.author).length === 0) this.unseen.delete(id);
   }
 
   private markWords(): void {

@@ -18,6 +18,7 @@ import { firstMatch } from "../ui/highlight";
 import { nameAmong } from "../ui/names";
 import { announce, toastError } from "../ui/toasts";
 import type { VirtualList } from "../ui/virtual-list";
+import { unseenCalls } from "./calls";
 import { holdStill } from "./hold-still";
 import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
@@ -172,14 +173,17 @@ export class Stage implements EditorHost {
     this.scrollToPx(match.getBoundingClientRect().top);
   }
 
-  /** As `reveal`, and on to where others have typed in it, or else to its mention of the reader. */
+  /** As `reveal`, and on to a new mention of the reader, where others have typed, or an old one. */
   revealNews(id: number): void {
+    const message = this.document.message(id);
+    // Before any scrolling, which may pass it.
+    const call = message && unseenCalls(message, this.author)[0];
     this.reveal(id);
-    const editor = this.editors.get(id);
-    if (!editor) return;
-    const { message, view } = editor;
+    const view = this.editors.get(id)?.view;
+    if (!message || !view) return;
     const mention = [...view.dom.querySelectorAll(".mention.own")].at(-1);
-    if (!this.scrollToNews(message) && mention)
+    if (call) this.scrollTo({ message, head: call });
+    else if (!this.scrollToNews(message) && mention)
       this.scrollToPx(mention.getBoundingClientRect().top);
   }
 

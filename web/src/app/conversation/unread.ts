@@ -1,4 +1,5 @@
 import type { HttpApi, Message, Step } from "../../client";
+import { isCall } from "./calls";
 
 /** How far to look for what is new at a time. */
 const MOST_VERSIONS = 5000;
@@ -18,6 +19,8 @@ export interface Found {
   readonly news: News;
   /** In messages that the reader knew: how many items, deleted ones too, stand before the news. */
   readonly places?: ReadonlyMap<number, number>;
+  /** In the same way, where the reader is newly mentioned. Without it, any mention may be new. */
+  readonly calls?: ReadonlyMap<number, readonly number[]>;
   /** On a first visit: a message that calls the reader by name, before a later mention of everyone. */
   readonly calling?: number;
   /** The last version that was read, if there are more. Later news has it for its own. */
@@ -35,6 +38,7 @@ export async function editedByOthers(
 ): Promise<Found> {
   const news: News = new Map();
   const places = new Map<number, number>();
+  const calls = new Map<number, number[]>();
   const added = new Set<number>();
   let [version, untilMs] = [after, 0];
   for (let pages = 0; pages < MOST_PAGES && version - after < MOST_VERSIONS; pages++) {
@@ -50,13 +54,15 @@ export async function editedByOthers(
         if (op.kind !== "edit") continue;
         const place = places.get(op.message);
         if (place !== undefined) places.set(op.message, moved(place, op.steps));
+        const earlier = calls.get(op.message)?.map((call) => moved(call, op.steps)) ?? [];
+        calls.set(op.message, earlier.concat(author === reader ? [] : callsIn(op.steps, reader)));
         if (author === reader || news.has(op.message)) continue;
         news.set(op.message, version);
         if (!added.has(op.message)) places.set(op.message, op.steps[0]?.keep ?? 0);
       }
       [version, untilMs] = [version + 1, timeMs];
     }
-    if (!page.more) return { news, places };
+    if (!page.more) return { news, places, calls };
   }
   for (const { id, author, editors, timeMs, changedMs } of messages) {
     const isOthers = author !== reader || editors.length > 0;
@@ -65,13 +71,27 @@ export async function editedByOthers(
   return { news, places, guessedFrom: version };
 }
 
+function callsIn(steps: readonly Step[], reader: string): number[] {
+  let position = 0;
+  return steps.flatMap((step) => {
+    const start = position + step.keep;
+    position = start + countOf(step);
+    const isAloud = step.kind !== "delete" && step.attributes.get("silent") !== "1";
+    return isAloud && isCall(step.attributes, reader) ? start : [];
+  });
+}
+
+function countOf(step: Step): number {
+  return step.kind === "insert" ? Array.from(step.text).length : step.count;
+}
+
 /** Where an edit leaves the item that was at `place`. Deleted items keep theirs. */
 function moved(place: number, steps: readonly Step[]): number {
   let position = 0;
   for (const step of steps) {
     position += step.keep;
     if (position > place) break;
-    const count = step.kind === "insert" ? Array.from(step.text).length : step.count;
+    const count = countOf(step);
     position += count;
     if (step.kind === "insert") place += count;
   }

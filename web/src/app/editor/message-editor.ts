@@ -328,6 +328,11 @@ export class MessageEditor {
     if (!isWhole) this.farLinesTimer ??= setTimeout(() => this.showAllLines(), this.farLinesMs);
   }
 
+  /** Others' text comes late to a long message's far lines, and during a composition. */
+  shows(item: Item): boolean {
+    return this.projection.positionAfter(item) !== undefined;
+  }
+
   /** How far down the screen a caret after this item would be. */
   topPxAfter(item: Item | undefined): number {
     this.folding.open();

@@ -128,6 +128,8 @@ export class ItemList {
   private readonly chunks: Chunk[] = [new Chunk(this, [])];
   private readonly allAnchors: Item[] = [];
   private readonly allFirstMarkers: Item[] = [];
+  /** An item or more of each mention by another writer, until its reader takes that out. */
+  readonly newMentions = new Set<Item>();
 
   constructor(runs: readonly Run[]) {
     this.insertAfter(undefined, itemsOfRuns(runs));
@@ -265,6 +267,7 @@ export class ItemList {
         this.insertBeforeSaved(position, items);
         this.crossings.insertedByOther(items);
         this.restorations.inserted(author, items);
+        this.noteMention(items[0], step.attributes);
         position += items.length;
         continue;
       }
@@ -272,6 +275,7 @@ export class ItemList {
       if (items.length < step.count) throw new RangeError("An edit runs past its message's end.");
       if (step.kind === "delete") for (const item of items) this.deleteRemotely(item);
       else this.formatRemotely(items, step.attributes);
+      if (step.kind === "format") this.noteMention(items[0], step.attributes);
       if (announcesCopy(step)) this.restorations.announce(author, items);
       position += step.count;
     }
@@ -291,6 +295,7 @@ export class ItemList {
         const unseen = theirs.slice(position, position + count);
         this.insertBeforeSaved(position, unseen);
         this.crossings.insertedByOther(unseen);
+        for (const item of unseen) this.noteMention(item, item.attributes);
       }
       position += count;
     }
@@ -301,6 +306,8 @@ export class ItemList {
       const item = saved[index];
       if (!item || (item.deleted && item.deletion !== "unsaved")) continue;
       const { masks } = item;
+      if (item.attributes.get("mention") !== attributes.get("mention"))
+        this.noteMention(item, attributes);
       if (deleted) this.deleteRemotely(item);
       else if (sameAttributes(masks?.saved ?? item.attributes, attributes)) continue;
       else if (masks || item.char === LINE_MARKER)
@@ -380,6 +387,10 @@ export class ItemList {
     const end = rest.findIndex((item) => !item.deleted || item.char === LINE_MARKER);
     const gap = end < 0 ? rest : rest.slice(0, end);
     return gap.findLast((it) => it.deletion === "unsaved" && this.backspaced.has(it)) ?? caret;
+  }
+
+  private noteMention(item: Item | undefined, set: Attributes): void {
+    if (item && set.get("mention") && set.get("silent") !== "1") this.newMentions.add(item);
   }
 
   private formatRemotely(items: readonly Item[], patch: Attributes): void {

@@ -40,11 +40,14 @@ export class LocalDocument {
   private readonly unsavedByAddress = new Map<string, Op>();
   /** The saved and the unsaved settings together. Made when it is next read, since one delta may change thousands. */
   private merged: Settings | undefined;
+  /** What a snapshot brings is no news. What later leaps bring is. */
+  private isLoaded = false;
 
   /** Reads a lattice.document.Content. */
   static load(bytes: Uint8Array): LocalDocument {
     const document = new LocalDocument();
     document.leap(bytes, [], []);
+    document.isLoaded = true;
     return document;
   }
 
@@ -155,13 +158,14 @@ export class LocalDocument {
     for (const [index, target] of content.messages.entries()) {
       const { parent, author, timeMs } = target;
       const id = Number(target.id);
+      const lacksAll = this.isLoaded && !this.byId.has(id);
       const message =
         this.byId.get(id) ?? new Message({ id, parent: Number(parent), author, timeMs: 0 });
       message.timeMs = Number(timeMs);
       if (index >= known) this.addSaved(message);
       if (target.deleted && (!message.deleted || this.unsavedDeletions.has(message)))
         this.markDeleted(message);
-      if (message.leap(runsOf(target), counts.get(target.id) ?? [])) {
+      if (message.leap(runsOf(target), lacksAll ? [0, Infinity] : (counts.get(target.id) ?? []))) {
         message.revision++;
         edited.push(id);
       }

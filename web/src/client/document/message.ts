@@ -64,12 +64,22 @@ export class Message implements MessageHeader {
     return this.body instanceof ItemList && this.body.restorations.followsAny;
   }
 
-  /** As `ItemList.leap`, but makes no items if there are none yet. */
+  /** Empties `ItemList.newMentions`, but makes no items. */
+  forgetMentions(): void {
+    if (this.body instanceof ItemList) this.body.newMentions.clear();
+  }
+
+  /** As `ItemList.leap`, but makes items only to tell which mentions are new. */
   leap(runs: readonly Run[], counts: readonly number[]): boolean {
     if (this.body instanceof ItemList) return this.body.leap(runs, counts);
     const before = this.body;
+    const changed =
+      runs.length !== before.length || runs.some((run, i) => !sameRun(run, before[i]));
+    const isNews = changed && before.length + counts.length > 0;
+    if (isNews && runs.some(({ attributes }) => attributes.has("mention")))
+      return this.items.leap(runs, counts);
     this.body = runs;
-    return runs.length !== before.length || runs.some((run, i) => !sameRun(run, before[i]));
+    return changed;
   }
 
   /** A deleted message stays while it has items that nobody deleted. */
