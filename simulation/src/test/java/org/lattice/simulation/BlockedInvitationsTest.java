@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.BlockList;
@@ -23,6 +24,7 @@ import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** Bob blocks Ann, who starts a conversation with him and Alice. */
 class BlockedInvitationsTest extends CallStory {
@@ -53,6 +55,24 @@ class BlockedInvitationsTest extends CallStory {
 
     assertThat(copy().version()).as("he has left").isEqualTo(2);
     assertThat(bob.received(_ -> true).toString()).contains(PAD).doesNotContain(SPAM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatHeHasOpenEndsAtHisRemovalThoughSheAddsHimAgain(boolean resumed) {
+    block(0);
+    ByteString hash = await(reads(ALICE).document(PAD, Conversation::hash));
+    RawClient bob = open(BOB, resumed ? pad().setVersion(1).setHash(hash) : pad());
+    federation.runFor(ofSeconds(2));
+    federation.linkDown(A);
+    save(new Op.RemoveParticipant(BOB));
+    await(write(ANN, "again").apply(PAD, new Change.Plain(List.of(INVITATION))));
+    await(post(ANN, "taunt", "You cannot hide."));
+    federation.heal(A);
+    federation.runFor(ofSeconds(20));
+
+    assertThat(bob.received(_ -> true).toString()).doesNotContain("cannot hide");
+    assertThat(closings(bob)).containsExactly(Closed.Cause.REMOVED);
   }
 
   @Test

@@ -290,7 +290,7 @@ final class Admission {
         parts.ledger().histories().after(copy, viewer.position).versionsAfter(viewer.position);
     next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
     int removal =
-        document.role(viewer.session.address()) != null
+        access.admits(copy, document, viewer.session.address())
             ? -1
             : Iterables.indexOf(next, version -> removes(version, viewer));
     next = removal < 0 ? next : next.subList(0, removal + 1);

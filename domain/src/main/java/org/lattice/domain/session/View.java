@@ -462,7 +462,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         String address = viewer.session.address();
         if (viewer.state == Viewer.State.LIVE
             && !address.equals(creator)
-            && document.role(address) == null) {
+            && !ledger.access().admits(copy, document, address)) {
           viewer.close(Closed.Cause.NOT_FOUND);
         }
       }
@@ -488,7 +488,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   private void dismiss(String address, Conversation document) {
-    if (document.role(address) != null) {
+    if (ledger.access().admits(copy, document, address)) {
       return; // Added again since, so the whole history is theirs to read.
     }
     for (Viewer viewer : List.copyOf(viewers)) {
