@@ -137,7 +137,7 @@ public final class Mentions {
     return deletions;
   }
 
-  private static Iterable<Leaf> leaves(Conversation document, long message) {
+  static Iterable<Leaf> leaves(Conversation document, long message) {
     Message found = document.find(message);
     return found == null ? List.of() : found.items.leaves();
   }

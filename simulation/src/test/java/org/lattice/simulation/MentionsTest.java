@@ -77,6 +77,48 @@ class MentionsTest extends ShardStory {
   }
 
   @Test
+  void oneThatWasMadeByFormattingGoesWithItsWords() {
+    mention(alice, BOB);
+    type(alice, "oops");
+    awaitSaved(alice);
+    markRead(BOB, alice.version());
+    OpenConversation carol = federation.user(CAROL).open(id);
+    carol.edit(
+        edit ->
+            edit.format(FIRST_MESSAGE, 5, 4, Attributes.of(Mentions.KEY, BOB))
+                .insert(FIRST_MESSAGE, 5, " and ", Attributes.NONE));
+    converge();
+    alice.edit(edit -> edit.insert(FIRST_MESSAGE, 5, " first", Attributes.NONE));
+    assertThat(mentionOf(BOB).by()).isEqualTo(CAROL);
+
+    carol.edit(edit -> edit.delete(FIRST_MESSAGE, 16, 4));
+    assertThat(list(BOB, MENTIONED)).isEmpty();
+    Attributes silent = Mentions.silenced(Attributes.of(Mentions.KEY, BOB));
+    rewrite(silent);
+    assertThat(list(BOB, MENTIONED)).as("after a rewrite of the older one").isEmpty();
+    carol.edit(edit -> edit.insert(FIRST_MESSAGE, 0, "oops", silent));
+    assertThat(mentionOf(BOB).by()).as("once it is pasted").isEqualTo(CAROL);
+  }
+
+  @Test
+  void aBacklogMentionsThoseWhoTookPartAtEachVersion() {
+    converge();
+    federation.linkDown(B);
+    mention(alice, BOB);
+    awaitSaved(alice);
+    alice.edit(edit -> edit.removeParticipant(BOB));
+    awaitSaved(alice);
+    mention(alice, BOB);
+    awaitSaved(alice);
+    alice.edit(edit -> edit.setParticipant(BOB, Role.EDITOR));
+    awaitSaved(alice);
+    federation.heal(B);
+    federation.runFor(ofSeconds(20));
+
+    assertThat(mentionOf(BOB).version()).isEqualTo(2);
+  }
+
+  @Test
   void aDeletedMentionGivesWayToTheOneBefore() {
     mention(alice, BOB);
     converge();

@@ -4,10 +4,13 @@ import com.google.common.collect.SetMultimap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.FormattedMention;
 import org.lattice.document.Mentions;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
@@ -47,34 +50,38 @@ final class MentionsInText {
   /** -1 if it has been deleted. */
   int position(MentionRow row) {
     long made = row.getVersion();
-    Map.Entry<Long, Integer> own = present.floorEntry(made);
-    if (own != null && (own.getKey() == made || !row.getInserted())) {
-      return own.getValue();
+    if (present.isEmpty() || present.containsKey(made)) {
+      return present.getOrDefault(made, -1);
+    }
+    Set<Long> cuts = Set.of();
+    if (!row.getInserted()) {
+      List<Op> ops = versionsAfter(made - 1).getFirst().entry().ops();
+      FormattedMention formatted = FormattedMention.of(document, message, whom, made, ops);
+      if (formatted.position() >= 0) {
+        return formatted.position();
+      }
+      cuts = formatted.deletions();
     }
     for (Map.Entry<Long, Integer> copy : present.tailMap(made, false).entrySet()) {
-      if (deltasRead >= MOST_DELTAS || standsFor(row, versionAt(copy.getKey()))) {
+      if (deltasRead >= MOST_DELTAS || standsFor(made, cuts, versionAt(copy.getKey()))) {
         return copy.getValue();
       }
     }
     return -1;
   }
 
-  private boolean standsFor(MentionRow row, Version copy) {
-    return isRewriteOf(row, copy.number(), copy.writer())
+  /** {@code cuts} deleted text that the version {@code made} had formatted. */
+  private boolean standsFor(long made, Set<Long> cuts, Version copy) {
+    return isRewriteOf(made, cuts, copy.number(), copy.writer())
         || Mentions.restores(copy.entry().delta().ops(), message);
   }
 
-  private boolean isRewriteOf(MentionRow row, long copy, WriterId paster) {
+  private boolean isRewriteOf(long made, Set<Long> cuts, long copy, WriterId paster) {
     if (deletions == null) {
       deletions = Mentions.deletions(document, message);
     }
-    long made = row.getVersion();
     TreeSet<Long> rewrites = new TreeSet<>(deletions.get(made));
-    if (!row.getInserted()) {
-      deletions.entries().stream()
-          .filter(one -> one.getKey() < made && one.getValue() > made)
-          .forEach(one -> rewrites.add(one.getValue()));
-    }
+    rewrites.addAll(cuts);
     while (!rewrites.contains(copy) && deltasRead < MOST_DELTAS) {
       Long next = rewrites.pollFirst();
       if (next == null || next > copy) {

@@ -77,11 +77,12 @@ final class Effects {
     }
     ledger.cache().append(copy, segment);
     copy.changedIndex = index;
+    Set<String> localsBefore = copy.locals;
     if (!segment.outline().messagesOnly()) {
       updateLocals(segment, orderedNow);
     }
     if (format >= 4 && segment.outline().mentions()) {
-      MentionRows.note(ledger.store(), copy, segment, index);
+      MentionRows.note(this, segment, localsBefore);
       FileRows.note(ledger.store(), copy, segment);
     }
     announce(listener -> listener.appended(copy, segment));

@@ -2,7 +2,11 @@ package org.lattice.domain.ledger;
 
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Mentions;
 import org.lattice.document.Op;
@@ -22,18 +26,31 @@ public final class MentionRows {
 
   private MentionRows() {}
 
-  static void note(Store store, ConversationCopy copy, Segment segment, long index) {
+  /** Format 4 goes by who takes part at the segment's end, and later ones by each version. */
+  static void note(Effects effects, Segment segment, Set<String> localsBefore) {
+    ConversationCopy copy = effects.copy;
+    Map<String, Boolean> listed = new HashMap<>();
+    Predicate<String> takesPart =
+        effects.format < 5
+            ? copy.locals::contains
+            : whom -> listed.getOrDefault(whom, localsBefore.contains(whom));
     Store.Batch rows = new Store.Batch();
     for (Version version : segment.versions()) {
       List<Op> ops = version.entry().delta().ops();
+      for (Op op : ops) {
+        if (op instanceof Op.SetParticipant set) {
+          listed.put(set.address(), copy.isLocal(set.address()));
+        } else if (op instanceof Op.RemoveParticipant removal) {
+          listed.put(removal.address(), false);
+        }
+      }
       if (ops.stream().noneMatch(Mentions::mayMake)) {
         continue;
       }
       String author = version.writer().author();
       for (Mentions.Made made : Mentions.madeBy(ops)) {
         String whom = made.whom();
-        if (whom.equals(Mentions.EVERYONE)
-            || (copy.locals.contains(whom) && !whom.equals(author))) {
+        if (whom.equals(Mentions.EVERYONE) || (takesPart.test(whom) && !whom.equals(author))) {
           MentionRow row =
               MentionRow.newBuilder()
                   .setWhom(whom)
@@ -54,11 +71,13 @@ public final class MentionRows {
                   .setVersion(row.getVersion())
                   .setTimeMs(row.getTimeMs())
                   .build();
-          rows.put(Keys.PUSH_DUE.of(index, copy.id(), whom, version.number()), due.toByteArray());
+          rows.put(
+              Keys.PUSH_DUE.of(effects.index, copy.id(), whom, version.number()),
+              due.toByteArray());
         }
       }
     }
-    store.write(rows);
+    effects.ledger.store().write(rows);
   }
 
   /** The last ones after a version, newest first. {@code whom} may be {@link Mentions#EVERYONE}. */
