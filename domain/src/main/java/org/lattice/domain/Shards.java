@@ -221,7 +221,7 @@ public final class Shards {
         .balance()
         .describe(NodeReport.newBuilder())
         .setSelf(machine.self())
-        .setStopping(stopping)
+        .setStopping(stopping || own.isUnsaved())
         .setKeysDigest(keyring.fullDigest())
         .setBusy((float) processorLoad.share())
         .setFreeBytes(machine.freeBytes())

@@ -3,7 +3,6 @@ package org.lattice.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -21,8 +20,7 @@ class FailingDiskTest extends ShardStory {
   void aLeaderThatCannotMakeItsForkLetsAnotherLead() {
     OpenConversation pad = start(idIn(LEFT, 0), BOB);
     converge();
-    SimulatedNode stuck =
-        sharded.nodes().stream().filter(node -> leads(node, LEFT)).findFirst().orElseThrow();
+    SimulatedNode stuck = leaderOf(LEFT);
     SimulatedStorage disk = stuck.storage().shard(LEFT);
     disk.setBackgroundTime(ofMinutes(1));
     var _ = sharded.leader().domain().operator().halve(LEFT);
@@ -33,6 +31,24 @@ class FailingDiskTest extends ShardStory {
     disk.setBackgroundTime(Duration.ZERO);
     User.type(pad, "x");
     awaitSaved(pad);
+  }
+
+  @Test
+  void soDoesOneWhoseReadsHang() {
+    String id = idIn(LEFT, 0);
+    start(id, BOB).close();
+    OpenConversation pad = federation.user(BOB).open(id);
+    federation.runFor(ofMinutes(3));
+    sharded.nodes().forEach(SimulatedNode::restart); // Its document is then on disk only.
+    federation.runFor(ofMinutes(1));
+    SimulatedStorage disk = leaderOf(LEFT).storage().shard(LEFT);
+    disk.outgrowMemory();
+    disk.setReadTime(ofMinutes(1));
+
+    User.type(pad, "x");
+
+    assertThat(timed(() -> awaitSaved(pad))).isLessThan(SOON);
+    disk.setReadTime(Duration.ZERO);
   }
 
   @Test
@@ -75,9 +91,7 @@ class FailingDiskTest extends ShardStory {
 
   @Test
   void aNodeThatRunsOnAFailedDiskCanBeDrained() {
-    var added = sharded.member(sharded.startAnother().number());
-    sharded.call(root -> root.operator().addNode(added));
-    federation.runFor(ofMinutes(1));
+    add();
     SimulatedNode leader = sharded.leader();
     SimulatedNode failed = follower();
     failed.storage().setFull(true);
@@ -89,11 +103,54 @@ class FailingDiskTest extends ShardStory {
     failed.storage().setFull(false);
   }
 
+  @Test
+  void soCanOneAtWhichOneShardsDiskHangs() {
+    add();
+    SimulatedNode leader = sharded.leader();
+    SimulatedNode stuck = leaderOf(LEFT);
+    stuck.storage().shard(LEFT).setBackgroundTime(ofMinutes(3));
+
+    sharded.call(root -> root.operator().setDraining(stuck.number(), true));
+
+    federation.await(
+        "it is removed", ofMinutes(2), () -> leader.shards().map().member(stuck.number()) == null);
+  }
+
+  @Test
+  void noCopyWaitsToMoveToAFailedDisk() {
+    SimulatedNode failed = sharded.startAnother();
+    failed.claimFreeBytes(0);
+    sharded.call(root -> root.operator().addNode(sharded.member(failed.number())));
+    add();
+    SimulatedNode leader = sharded.leader();
+    int leaving = follower().number();
+    failed.storage().beside().setFull(true);
+    failed.claimFreeBytes(Long.MAX_VALUE / 2);
+    federation.runFor(ofSeconds(3));
+
+    sharded.call(root -> root.operator().setDraining(leaving, true));
+
+    federation.await(
+        "it is removed", ofMinutes(2), () -> leader.shards().map().member(leaving) == null);
+    failed.storage().beside().setFull(false);
+  }
+
+  private void add() {
+    var added = sharded.member(sharded.startAnother().number());
+    sharded.call(root -> root.operator().addNode(added));
+    federation.runFor(ofMinutes(1));
+  }
+
+  private SimulatedNode leaderOf(int shard) {
+    return sharded.nodes().stream().filter(node -> leads(node, shard)).findFirst().orElseThrow();
+  }
+
   private SimulatedNode follower() {
     return sharded.nodes().get((sharded.leader().number() + 1) % ShardMap.SEATS);
   }
 
   private static boolean leads(SimulatedNode node, int shard) {
-    return requireNonNull(node.shards().copy(shard)).log().status().leading();
+    var copy = node.shards().copy(shard);
+    return copy != null && copy.log().status().leading();
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
@@ -32,6 +33,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Attentions;
 import org.lattice.domain.program.Change;
+import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
@@ -169,6 +171,39 @@ class SmallHeapsTest {
 
     assertThat(page(federation.domain("b.test"), BOB, "").conversations())
         .noneMatch(summary -> !summary.attention().archived());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterChangeBringsItBackWhetherOrNotItIsThenMuted(boolean muted) {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    SimulatedDomain follower = federation.domain("b.test");
+    Attentions bobs = new Attentions(follower.leader().domain(), BOB, id);
+    assertSucceeds(federation, bobs.choose(new Choices(null, true, null, null)));
+
+    User.type(federation.user(ALICE).open(id), "news");
+    federation.await("it has all", () -> copy(follower.leader(), id).version() == 11);
+    if (muted) {
+      assertSucceeds(federation, bobs.choose(new Choices(true, null, null, null)));
+    }
+
+    assertThat(page(follower, BOB, "").conversations())
+        .anyMatch(one -> !one.attention().archived());
+  }
+
+  @Test
+  void oneWhoWasRemovedFromItIsToldThatItIsNotFound() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    var _ = federation.user(ALICE).open(id).edit(editor -> editor.removeParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+
+    var read =
+        new Reads(federation.domain("b.test").leader().domain(), BOB).document(id, _ -> true);
+
+    federation.await("it is answered", read::isDone);
+    assertThat(read.exceptionNow()).isInstanceOf(DeniedException.class);
   }
 
   @Test

@@ -234,7 +234,10 @@ public final class AccountTokens {
     if (services == null || !domain.logStatus().serving()) {
       throw new UnavailableException("this node is not serving: " + domain.logStatus().state());
     }
-    return Accounts.rows(services).owner(Tokens.key(token));
+    ByteString key = Tokens.key(token);
+    return Accounts.rows(services).validAt(key, services.loop().wallMillis()) == null
+        ? null
+        : Tokens.name(key);
   }
 
   /** Completes once no node takes a token that has ended, as the call that ended it would have. */

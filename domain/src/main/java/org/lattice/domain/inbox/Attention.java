@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Activity;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.ChoicesRow;
@@ -42,12 +43,21 @@ public record Attention(
         || !ReadMarks.isOfHistory(ledger, document, through, chosen.getArchivedHash())) {
       return false;
     }
+    ConversationCopy copy = ledger.conversation(document.id());
+    if (hasChangedUnmuted(copy, chosen) && ledger.documents().isTooLarge(copy)) {
+      return false;
+    }
     long added = MentionRows.addedAgain(ledger.store(), address, document.id());
     return (added <= through || added > document.version())
         && !Mention.wasMade(ledger, document, address, address, through)
         && (chosen.getMuted()
             || !(Activity.othersTyped(document, address, through)
                 || Mention.wasMade(ledger, document, Mentions.EVERYONE, address, through)));
+  }
+
+  /** Any change ends the archiving of what is too large to look into. */
+  static boolean hasChangedUnmuted(ConversationCopy copy, ChoicesRow chosen) {
+    return !chosen.getMuted() && copy.version() > chosen.getArchivedVersion();
   }
 
   private static @Nullable Mention last(

@@ -38,7 +38,9 @@ public record Choices(
     ChoicesRow.Builder next = old.toBuilder();
     if (muted != null) {
       next.setMuted(muted);
-      if (document != null && !Attention.isArchived(ledger, document, address, old)) {
+      if (document == null
+          ? Attention.hasChangedUnmuted(copy, old)
+          : !Attention.isArchived(ledger, document, address, old)) {
         next.clearArchivedVersion().clearArchivedHash(); // Muting would bring it back.
       }
     }

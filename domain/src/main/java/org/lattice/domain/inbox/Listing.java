@@ -369,7 +369,11 @@ final class Listing {
             : parts
                 .gathering()
                 .askHolder(named, Questions.PARENT, question)
-                .thenApply(answer -> answer.getDenial().isEmpty()));
+                .thenApply(
+                    answer -> {
+                      lacksRoom |= answer.getTooLarge();
+                      return answer.getDenial().isEmpty();
+                    }));
   }
 
   /** Null if it takes another step to tell. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.lattice.document.Names;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.platform.Alarm;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
@@ -40,6 +41,9 @@ public final class ReadAhead {
   /** Leaves threads for the reads that a keystroke waits for. */
   private static final int MOST_BULK_JOBS = 8;
 
+  /** If no read ends for so long, the loop reads for itself. If that hangs, siblings take over. */
+  private static final long PATIENCE_NANOS = 10 * SECOND;
+
   private final ScopedLoop loop;
   private final Store whole;
   private final Ledger ledger;
@@ -48,6 +52,8 @@ public final class ReadAhead {
   private final Queue<Runnable> bulk = new ArrayDeque<>();
   private final Set<String> announced = new LinkedHashSet<>();
   private final Batcher announcer;
+  private final Set<Runnable> submitted = new LinkedHashSet<>();
+  private final Alarm overdue;
   private Consumer<Set<String>> siblings = _ -> {};
   private int bulkJobs;
   private int waiting;
@@ -66,6 +72,7 @@ public final class ReadAhead {
     this.whole = whole;
     this.ledger = ledger;
     this.announcer = new Batcher(loop, 0, this::announce);
+    this.overdue = new Alarm(loop, () -> List.copyOf(submitted).forEach(this::end));
   }
 
   public boolean isOn() {
@@ -159,18 +166,31 @@ public final class ReadAhead {
   }
 
   private void submit(Consumer<Store> reads, Runnable counted, Runnable later) {
-    Runnable done =
-        loop.guard(
-            () -> {
-              counted.run();
-              startBulk();
-              later.run();
-            });
+    Runnable rest =
+        () -> {
+          counted.run();
+          startBulk();
+          later.run();
+        };
+    submitted.add(rest);
+    overdue.within(PATIENCE_NANOS);
+    Runnable done = loop.guard(() -> end(rest));
     Worker readers = whole.readers();
     if (readers == null) {
       loop.execute(done);
     } else {
       readers.submit(() -> reads.accept(ledger.store()), done, _ -> done.run());
+    }
+  }
+
+  private void end(Runnable rest) {
+    if (submitted.remove(rest)) {
+      if (submitted.isEmpty()) {
+        overdue.clear();
+      } else {
+        overdue.after(PATIENCE_NANOS);
+      }
+      rest.run();
     }
   }
 

@@ -177,7 +177,7 @@ public final class OwnMap {
   }
 
   /** Whether a newer map has long been on its way to the disk. */
-  boolean isUnsaved() {
+  public boolean isUnsaved() {
     return unsaved;
   }
 

@@ -19,6 +19,7 @@ import org.lattice.domain.shard.ShardMap.Shard;
  */
 public final class Membership {
   private static final long ABSENT_NANOS = 10 * SECOND;
+  private static final long ERASING_NANOS = 30 * SECOND;
 
   private Membership() {}
 
@@ -111,13 +112,17 @@ public final class Membership {
                         || (shard.move() != null && shard.move().getFrom() == node))
         && (report == null
             ? nodes.roll().silentNanos(node) > ABSENT_NANOS
-            : hasLeft(nodes.map(), report, unchangedNanos));
+            : hasLeft(nodes, report, unchangedNanos));
   }
 
-  /** One whose disk has failed takes no map, and so never hears that it should. */
-  private static boolean hasLeft(ShardMap map, NodeReport report, long unchangedNanos) {
+  /** One whose disk has failed may never take the map, or never erase its copies. */
+  private static boolean hasLeft(Nodes nodes, NodeReport report, long unchangedNanos) {
+    ShardMap map = nodes.map();
+    boolean needless =
+        report.getCopiesList().stream().noneMatch(copy -> map.expects(copy.getShard()))
+            || (unchangedNanos > ERASING_NANOS
+                && map.shards().stream().allMatch(shard -> nodes.roll().canSpare(shard, -1)));
     return (unchangedNanos > ABSENT_NANOS && ShardMap.isNewer(map.stamp(), report.getStamp()))
-        || (report.getCopiesList().stream().noneMatch(copy -> map.expects(copy.getShard()))
-            && report.getClients() == 0);
+        || (needless && report.getClients() == 0);
   }
 }

@@ -109,7 +109,10 @@ final class Moves {
   }
 
   private @Nullable Stage afterCopying(Nodes nodes, Shard shard, Move move) {
-    if (isGone(nodes, move) || isStuck(nodes, shard, move)) {
+    boolean cannotBegin =
+        nodes.roll().isStopping(move.getTo())
+            && nodes.roll().copy(move.getTo(), shard.number(), Role.GUEST).getRole() != Role.GUEST;
+    if (cannotBegin || isGone(nodes, move) || isStuck(nodes, shard, move)) {
       return null;
     }
     long now = loop.nanos();

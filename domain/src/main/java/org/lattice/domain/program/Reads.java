@@ -104,18 +104,22 @@ public final class Reads {
         .confirm(
             Absence::isReason,
             () ->
-                startUnchecked(
+                unlessTooLarge(
                     conversation,
-                    (services, document) -> {
-                      if (!admits(services, document, address)) {
-                        throw DeniedException.notFound(conversation);
-                      }
-                      services
-                          .leadership()
-                          .watches()
-                          .glance(services.ledger().conversation(conversation));
-                      return work.apply(document);
-                    }));
+                    startUnchecked(
+                        conversation,
+                        (services, document) -> {
+                          if (!admits(services, document, address)) {
+                            throw DeniedException.notFound(conversation);
+                          }
+                          services
+                              .leadership()
+                              .watches()
+                              .glance(services.ledger().conversation(conversation));
+                          return work.apply(document);
+                        }),
+                    (ledger, copy) -> !ledger.access().lists(copy, address),
+                    _ -> failedFuture(DeniedException.notFound(conversation))));
   }
 
   /**

@@ -81,11 +81,13 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
                 return ParentAnswer.getDefaultInstance();
               }
               Throwable cause = Absence.cause(failure);
-              if (!isDenial(cause)) {
+              boolean tooLarge = DeniedException.hasCode(cause, Refusal.TOO_LARGE);
+              if (!tooLarge && !isDenial(cause)) {
                 throw new CompletionException(cause);
               }
               return ParentAnswer.newBuilder()
                   .setDenial(String.valueOf(cause.getMessage()))
+                  .setTooLarge(tooLarge)
                   .build();
             });
   }
@@ -102,13 +104,13 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
 
   private CompletableFuture<Boolean> here(DomainAccess domain, String address, boolean sure) {
     if (!sure) {
-      // Or an inbox would fail at the reply. The parent's own place makes its page partial.
+      // Or an inbox would fail at the reply.
       return new Reads(domain, address)
           .unlessTooLarge(
               parent,
               judge(domain, address),
               (_, _) -> true,
-              _ -> failedFuture(new DeniedException(Refusal.FORBIDDEN, parent + " is too large.")));
+              _ -> failedFuture(new DeniedException(Refusal.TOO_LARGE, parent + " is too large.")));
     }
     return new Absence(domain, address, parent)
         .confirm(ReplyCheck::isDenial, () -> judge(domain, address))
