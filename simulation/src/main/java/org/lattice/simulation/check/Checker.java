@@ -100,9 +100,10 @@ public final class Checker implements Observer {
   }
 
   /** It may commit the end of its log. A client that was shown any of that breaks a promise. */
-  private static boolean isLeftBehind(SimulatedNode node, Ledger ledger) {
+  private boolean isLeftBehind(SimulatedNode node, Ledger ledger) {
     var stamp = node.shards().map().stamp();
-    return ledger.shard() != ShardMap.ROOT
+    return restores(ledger.domain()) > 0
+        && ledger.shard() != ShardMap.ROOT
         && node.shards().map().shard(ledger.shard()) == null
         && !OwnMap.names(stamp, Epochs.setup(ledger.store()));
   }
