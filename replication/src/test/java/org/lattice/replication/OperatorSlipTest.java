@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.platform.simulated.SimulatedStorage;
+import org.lattice.replication.log.EraNames;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
 
@@ -251,6 +253,11 @@ class OperatorSlipTest {
   @ValueSource(ints = {1, 2})
   void aNodeOfAForgottenOverrideStaysOutWhileTheNextIsUnderWay(int forgotten) {
     forgetOverridesOnAllButNode2(forgotten);
+
+    assertItStaysOutOfTheNextOverride();
+  }
+
+  private void assertItStaysOutOfTheNextOverride() {
     proceedWithout(2, 0);
     domain.await("it is taken", () -> domain.node(0).log().status().era() == 1);
     domain.network.cut(0, 1);
@@ -260,6 +267,18 @@ class OperatorSlipTest {
     domain.runFor(5000);
 
     assertThat(domain.state(2)).contains("hold different");
+  }
+
+  @Test
+  @ExpectedToFail(value = "0.3.0 gave an era no name", withExceptions = AssertionError.class)
+  void soDoesOneWhoseOverrideAnEarlierReleaseBegan() {
+    forgetOverridesOnAllButNode2(1);
+    try (NodeState state = new NodeState(domain.disks.get(2).disk())) {
+      state.setNames(EraNames.NONE);
+      state.save();
+    }
+
+    assertItStaysOutOfTheNextOverride();
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Overrides;
@@ -319,6 +320,39 @@ class WentBackTest extends ShardStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aFastClockGivesTheMapOfAForgottenOverrideNoRank(boolean allRestart) {
+    OpenConversation pad = forgetAnOverrideUnderAFastClockAndSplit();
+
+    if (allRestart) {
+      kept.forEach(SimulatedNode::restart);
+    }
+    lost.restart();
+    federation.runFor(Duration.ofSeconds(10));
+
+    assertThat(sharded.nodes()).allMatch(node -> node.shards().map().shards().size() == 3);
+    type(pad, "x");
+    awaitSaved(pad);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U4: the old map has the later time",
+      withExceptions = AssertionError.class)
+  void notEvenAtANodeWhoseRootDoesNotServe() {
+    var _ = forgetAnOverrideUnderAFastClockAndSplit();
+    federation.runFor(Duration.ofSeconds(10));
+
+    sharded.nodes().forEach(SimulatedNode::restart);
+
+    for (int millis = 0; millis < 10_000; millis++) {
+      assertThat(kept)
+          .as("after %d ms", millis)
+          .allMatch(node -> node.shards().map().shard(RIGHT) != null);
+      federation.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  /** Returns a conversation of the shard that the forgotten map lacks. */
+  private OpenConversation forgetAnOverrideUnderAFastClockAndSplit() {
     halve(ROOT);
     List<SimulatedStorage> old = disks();
     sharded.nodes().forEach(node -> node.moveClock(Duration.ofHours(1).toMillis()));
@@ -332,16 +366,7 @@ class WentBackTest extends ShardStory {
     federation.await("it is split", () -> sharded.leader().shards().map().pending() == null);
     OpenConversation pad = start(idIn(RIGHT, 0));
     awaitSaved(pad);
-
-    if (allRestart) {
-      kept.forEach(SimulatedNode::restart);
-    }
-    lost.restart();
-    federation.runFor(Duration.ofSeconds(10));
-
-    assertThat(sharded.nodes()).allMatch(node -> node.shards().map().shards().size() == 3);
-    type(pad, "x");
-    awaitSaved(pad);
+    return pad;
   }
 
   @Test
