@@ -34,7 +34,8 @@ def story(rig: Rig) -> str | None:
     node.launcher = LATTICE
     node.cli("restore", backup, "--keep-tokens")
     beta.start()
-    need(within(10, lambda: beta.api("bob", "PATCH", path + "?wait=0", body, "key")[0] == 202),
+    need(within(10, lambda: beta.api("bob", "PATCH", path + "?wait=0", body, "key")[0] == 503
+                and "resolved" in str(beta.api("bob", "GET", "/held"))),
          "it was not held")
     rig.relay.start()
     for _ in range(10):

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -52,6 +53,40 @@ class RepeatAfterRestoreTest extends CallStory {
     federation.heal(B);
     federation.runFor(ofSeconds(20));
     assertThat(await(post(BOB, "k", "kept"))).isEqualTo(first);
+  }
+
+  @Test
+  void aSavedWriteIsNotCalledHeldWhileItsHostIsAway() {
+    federation.account(BOB);
+    for (String key : List.of("before one restore", "before another")) {
+      ByteString backup = backUp(B);
+      Outcome first = await(post(BOB, key, "kept"));
+      federation.linkDown(A);
+      federation.domain(B).restore(backup, 3);
+
+      assertThat(answer(postWithoutWaiting(key))).isEqualTo("unavailable");
+      federation.heal(A);
+      federation.runFor(ofSeconds(20));
+      assertThat(await(post(BOB, key, "kept"))).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void writesAreHeldAgainOnceItHasCaughtUpEvenAfterARestart() {
+    federation.account(BOB);
+    federation.domain(B).restore(backUp(B), 3);
+    federation.runFor(ofSeconds(20));
+    federation.linkDown(A);
+    federation.domain(B).nodes().forEach(SimulatedNode::kill);
+    federation.domain(B).nodes().forEach(SimulatedNode::restart);
+
+    assertThat(await(postWithoutWaiting("new"))).isInstanceOf(Outcome.Held.class);
+  }
+
+  private CompletableFuture<Outcome> postWithoutWaiting(String key) {
+    var caller = new Write.Caller(BOB, federation.account(BOB).token(), key, 0);
+    var write = new Write(nodeOf(BOB).domain(), nodeOf(BOB).process(), caller);
+    return write.apply(PAD, message(write, 0, "kept"));
   }
 
   @Test

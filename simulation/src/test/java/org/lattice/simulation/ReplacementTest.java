@@ -18,6 +18,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Span;
 import org.lattice.document.VisibleEdit;
 import org.lattice.domain.program.Change;
+import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.program.Write;
@@ -124,7 +125,8 @@ class ReplacementTest extends CallStory {
     federation.linkDown(B);
     federation.domain(B).restore(backup, 3);
     federation.runFor(ofSeconds(10));
-    assertThat(await(applyWithoutWaiting(held))).isInstanceOf(Outcome.Held.class);
+    assertThat(answer(applyWithoutWaiting(held))).isEqualTo("unavailable");
+    assertThat(await(new HeldTexts(nodeOf(BOB).domain(), BOB).list("")).texts()).hasSize(1);
     federation.heal(B);
     federation.runFor(ofSeconds(30));
     assertThat(text()).isEqualTo("fixed");

@@ -21,6 +21,8 @@ import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
@@ -42,6 +44,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   public static final long GRACE_NANOS = 3 * SECOND;
 
   private static final String RECOVERING = "the server is recovering from a backup";
+  private static final int FORMAT_WITH_CATCH_UPS = 5;
   private static final long CONFIRMATION_NANOS = 12 * SECOND;
   private static final long HOST_HEAD_NANOS = 5 * SECOND;
 
@@ -120,6 +123,16 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
         && (copy.hosted()
             ? ledger.isRecovering(copy)
             : copy.stop() != null || !hosts.wasEverSteady(copy.host()));
+  }
+
+  /** As {@link #mayHaveLost}, but a catch-up before this node started counts too. */
+  public boolean awaitsFirstCatchUp(String host) {
+    return !host.equals(ledger.domain()) && !hosts.wasEverSteady(host) && lacksCatchUp(host);
+  }
+
+  private boolean lacksCatchUp(String host) {
+    long index = ledger.appliedIndex();
+    return Restores.lieBetween(0, index) && !ledger.cache().restores().hasCaughtUp(host, index);
   }
 
   /** Whether the copy holds all that the host had at an earlier call. For one who asks often. */
@@ -229,6 +242,13 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   @Override
   public void health(Health before, Health now) {
     Set<String> changed = hosts.take(now);
+    for (String host : changed) {
+      if (ledger.format() >= FORMAT_WITH_CATCH_UPS
+          && hosts.wasEverSteady(host)
+          && lacksCatchUp(host)) {
+        leadership.send(Stored.write(Restores.caughtUp(host, ledger.appliedIndex())));
+      }
+    }
     if (!changed.isEmpty()) {
       targets.forgetSettled();
       waits.wakeAll(id -> changed.contains(Names.hostOf(id)));

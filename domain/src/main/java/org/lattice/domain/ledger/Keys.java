@@ -186,7 +186,10 @@ public enum Keys {
   RENEWED_FOR('Q', Owner.HOME),
   /** No parts: RecencyRow. */
   RECENCY('Z', Owner.EACH),
-  /** No parts, if the domain was ever restored: nothing. If only overridden: the log index then. */
+  /**
+   * No parts, if the domain was ever restored: nothing. If only overridden: the log index then. A
+   * host: the log index at which its history was back.
+   */
   RESTORED('R', Owner.EACH),
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */
   LACKING('L', Owner.CONVERSATION),

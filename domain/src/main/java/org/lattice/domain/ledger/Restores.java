@@ -44,6 +44,17 @@ public final class Restores {
     return sinceIndex != NEVER;
   }
 
+  /** Says that the copies had all of a host's history at that entry of the log. */
+  public static Row caughtUp(String host, long index) {
+    return Stored.put(Keys.RESTORED.of(host), Stored.wrap(Longs.toByteArray(index)));
+  }
+
+  /** Whether that has been said since the last restore before this entry. */
+  public boolean hasCaughtUp(String host, long index) {
+    byte[] row = store.get(Keys.RESTORED.of(host));
+    return row != null && !lieBetween(index(row), index);
+  }
+
   /** The first version whose number may have been another entry's. It may be yet to come. */
   public long firstAmbiguous(ConversationCopy copy) {
     if (copy.reorderedFrom != 0) {

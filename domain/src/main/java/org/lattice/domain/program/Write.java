@@ -135,7 +135,20 @@ public final class Write {
             conversation,
             applyToDocument(conversation, change),
             (_, copy) -> !copy.hosted() && isLeaving(change),
-            services -> new BlindDeparture(services, caller, writer, conversation).start());
+            services -> new BlindDeparture(services, caller, writer, conversation).start())
+        .thenApply(outcome -> unlessMaybeSaved(conversation, outcome));
+  }
+
+  /** It is delivered all the same. But what a restore lost may hold its first try. */
+  private Outcome unlessMaybeSaved(String conversation, Outcome outcome) {
+    Services services = domain.services();
+    if (outcome instanceof Outcome.Held
+        && caller.repeatable()
+        && services != null
+        && services.copies().awaitsFirstCatchUp(Names.hostOf(conversation))) {
+      throw Submission.unanswered();
+    }
+    return outcome;
   }
 
   private boolean isLeaving(Change change) {

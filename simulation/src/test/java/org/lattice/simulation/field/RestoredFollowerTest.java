@@ -6,6 +6,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
 
@@ -22,6 +23,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.document.Op;
 import org.lattice.domain.admin.Inspector;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -473,7 +475,8 @@ class RestoredFollowerTest {
     loseTheHost();
     OpenConversation again = giveUpTheBranch(kept);
     restore();
-    assertThat(writeOnVersionTwo()).isEqualTo(new Outcome.Held());
+    assertThatThrownBy(this::writeOnVersionTwo).hasCauseInstanceOf(UnavailableException.class);
+    assertThat(copy(B, PAD).outbox().writers()).hasSize(1);
 
     List.of(C, D).forEach(federation::linkDown);
     federation.heal(A);
