@@ -1,13 +1,16 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,6 +164,29 @@ class BlockedInvitationsTest extends CallStory {
     federation.runFor(ofSeconds(30));
 
     assertThat(await(bobsPost("first"))).isEqualTo(first);
+  }
+
+  @Test
+  void nothingIsNotFoundWhileManyReturningInvitationsAreJudged() {
+    block(0);
+    ByteString backup = backUp(B);
+    unblock();
+    List<String> ids = IntStream.range(0, 60).mapToObj(i -> SPAM + i).toList();
+    ids.forEach(id -> await(write(ANN, id).create(id, List.of(INVITATION))));
+    federation.runFor(ofSeconds(3));
+    federation.linkDown(A);
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(10));
+    federation.heal(A);
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      calls.add(reads(BOB).document(ids.get(i % ids.size()), _ -> true));
+      federation.runFor(ofMillis(10));
+    }
+
+    assertThat(calls.stream().map(this::answer).distinct())
+        .contains("ok")
+        .doesNotContain("not_found");
   }
 
   @ParameterizedTest

@@ -40,6 +40,7 @@ public final class HostQuestion {
   public boolean isFinal(long version) {
     return endsBy(version)
         && !ledger.invitations().isAwaited(address, conversation)
+        && !ledger.invitations().isBeingJudged(address, conversation)
         && (ledger.access().wasInvited(copy(), address) || !targets.mayBeBehind(conversation));
   }
 

@@ -201,6 +201,16 @@ public final class Invitations {
     return store.get(Keys.AWAITED.of(conversation, address)) != null;
   }
 
+  /** Whether it is declined by a block that the leader may yet find to have been lifted then. */
+  public boolean isBeingJudged(String address, String conversation) {
+    byte[] invited =
+        Blocks.wasDeclinedInHindsight(store, conversation, address)
+            ? store.get(Keys.INBOX.of(address, conversation))
+            : null;
+    return invited != null
+        && store.get(Keys.REVIEW.of(index(invited), conversation, address)) != null;
+  }
+
   /** To be logged once the copy has all that its host had. */
   public static Row arrived(String address, String conversation) {
     return Stored.delete(Keys.AWAITED.of(conversation, address));
