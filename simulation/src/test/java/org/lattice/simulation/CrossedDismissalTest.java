@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.domain.admin.AccountLists;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 
-/** Bob dismisses a conversation before his server has heard that he is its last owner. */
+/** Bob dismisses a conversation before his server has heard of a change of his role. */
 class CrossedDismissalTest extends CallStory {
   private static final Change LEAVE = new Change.Plain(List.of(new Op.RemoveParticipant(BOB)));
 
@@ -55,11 +58,37 @@ class CrossedDismissalTest extends CallStory {
     assertThat(roles()).containsEntry(BOB, Role.OWNER);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"EDITOR", "READER"})
+  void aLastOwnerWhoWasDemotedLeavesWithoutAnHeir(Role role) {
+    save(new Op.SetParticipant(BOB, Role.OWNER));
+    var _ = federation.domain(A).call(root -> root.accounts().disable("alice"));
+    federation.runFor(ofSeconds(10));
+    federation.linkDown(A);
+    var _ = federation.domain(A).call(root -> root.accounts().enable("alice"));
+    String token = "alice.another-secret-for-the-simulation";
+    var account = new AccountLists.NewAccount("alice", null, token);
+    var _ = federation.domain(A).call(root -> root.accounts().lists().put(List.of(account)));
+    var caller = new Write.Caller(ALICE, token, "demote", 5000);
+    var write = new Write(nodeOf(ALICE).domain(), nodeOf(ALICE).process(), caller);
+    var demotion = new Change.Plain(List.of(new Op.SetParticipant(BOB, role)));
+    assertThat(answer(write.apply(PAD, demotion))).isEqualTo("ok");
+    dismiss();
+    federation.heal(A);
+
+    assertThat(await(repeat())).isInstanceOf(Outcome.Saved.class).isEqualTo(await(repeat()));
+    assertThat(roles()).isEqualTo(Map.of(ALICE, Role.OWNER, ANN, Role.EDITOR));
+  }
+
   private void dismissWhileTheHostIsAway() {
-    var caller = new Write.Caller(BOB, federation.account(BOB).token(), "dismiss", 0);
     federation.linkDown(A);
     save(new Op.SetParticipant(BOB, Role.OWNER));
     save(new Op.SetParticipant(ALICE, Role.EDITOR));
+    dismiss();
+  }
+
+  private void dismiss() {
+    var caller = new Write.Caller(BOB, federation.account(BOB).token(), "dismiss", 0);
     var write = new Write(nodeOf(BOB).domain(), nodeOf(BOB).process(), caller);
     assertThat(await(write.apply(PAD, LEAVE))).isInstanceOf(Outcome.Held.class);
   }

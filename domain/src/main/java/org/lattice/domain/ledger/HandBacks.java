@@ -4,7 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.lattice.document.Conversation;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
 import org.lattice.document.Refusal;
@@ -12,13 +12,17 @@ import org.lattice.document.WriterId;
 import org.lattice.platform.Store;
 
 /**
- * A dismissal names no heir if it crossed its author's promotion to last owner, so the host refuses
- * it. That is not yet its answer: a row here has the leader follow it with a <i>hand-back</i>,
- * which names one. The row goes once that is held, or if there is no heir, and then the refusal
- * stands.
+ * A dismissal lacks an heir if it crossed its author's promotion to last owner, and has one too
+ * many if it crossed a demotion, so the host refuses it. That is not yet its answer: a row here has
+ * the leader follow it with a <i>hand-back</i>, which fits the new role. The row goes once that is
+ * held, or if none fits, and then the refusal stands.
  */
 public final class HandBacks {
   private HandBacks() {}
+
+  public static boolean mayMend(String refusalCode) {
+    return refusalCode.equals(Refusal.LAST_OWNER) || refusalCode.equals(Refusal.FORBIDDEN);
+  }
 
   /** The dismissals of an account that await the leader. */
   public static List<WriterId> due(Store store, String conversation, String address) {
@@ -49,21 +53,22 @@ public final class HandBacks {
     return new WriterId(dismissal.author(), Math.max(1, id & Limits.MAX_INTEGER));
   }
 
-  public static Delta after(String conversation, WriterId dismissal, String heir) {
+  /** It has a base, so that its own refusal is final. */
+  public static Delta after(
+      Ledger ledger, ConversationCopy copy, WriterId dismissal, @Nullable String heir) {
     return Delta.of(
         writerAfter(dismissal),
         1,
-        0,
-        Conversation.firstHash(conversation),
+        1,
+        ledger.histories().hashAt(copy, 1),
         ByteString.EMPTY,
         Departures.ops(dismissal.author(), heir));
   }
 
   /** Only a call's departure has no base. A socket has been told the refusal. */
   static void noteRefused(Effects effects, Delta delta, String code) {
-    if (code.equals(Refusal.LAST_OWNER)
+    if (code.equals(delta.ops().size() == 1 ? Refusal.LAST_OWNER : Refusal.FORBIDDEN)
         && delta.baseVersion() == 0
-        && delta.ops().size() == 1
         && Departures.is(delta)) {
       String conversation = effects.copy.id();
       var rows = new Store.Batch().put(key(conversation, delta.writer()), Keys.NOTHING);

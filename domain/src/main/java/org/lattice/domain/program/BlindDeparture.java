@@ -90,7 +90,8 @@ final class BlindDeparture {
     Segment segment = ledger.histories().after(copy, searched);
     for (Version version : segment.versionsAfter(searched)) {
       if (version.writer().equals(delta.writer()) || version.writer().equals(handBack)) {
-        requireSameRequest(isDeparture(version.entry().delta()));
+        requireSameRequest(
+            version.writer().equals(handBack) || isDeparture(version.entry().delta()));
         return new Outcome.Saved(version.number(), version.hash());
       }
     }

@@ -6,7 +6,6 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.document.Refusal;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.HandBacks;
@@ -29,7 +28,7 @@ record DismissalOutcome(Reads reads, Loop loop, WriterId dismissal, long waitUnt
 
   /** {@code first} is the outcome of the dismissal's own delta. */
   CompletableFuture<Outcome> after(String conversation, Outcome first) {
-    if (!(first instanceof Outcome.Refused refused && refused.code().equals(Refusal.LAST_OWNER))) {
+    if (!(first instanceof Outcome.Refused refused && HandBacks.mayMend(refused.code()))) {
       return completedFuture(first);
     }
     return reads

@@ -164,11 +164,18 @@ final class Reviews implements Standings.Table {
 
   private void handBack(ConversationCopy copy, WriterId dismissal) {
     if (!isTaken(ledger, copy, HandBacks.writerAfter(dismissal))) {
-      var heir = new Dismissals(ledger, ledger.documents().of(copy)).heirOf(dismissal.author());
-      heir.ifPresent(one -> submit(copy, HandBacks.after(copy.id(), dismissal, one)));
-      // The refusal may have overtaken the promotion.
-      if (heir.isPresent()
-          || (copy.stop() == null && !current.isCurrent(copy, dismissal.author()))) {
+      Conversation document = ledger.documents().of(copy);
+      var heir = new Dismissals(ledger, document).heirOf(dismissal.author());
+      Role role = document.role(dismissal.author());
+      boolean fits =
+          ledger.refusals().refusedHeir(copy, dismissal) == null
+              ? heir.isPresent()
+              : role != null && role != Role.OWNER;
+      if (fits) {
+        submit(copy, HandBacks.after(ledger, copy, dismissal, heir.orElse(null)));
+      }
+      // The refusal may have overtaken the change of role.
+      if (fits || (copy.stop() == null && !current.isCurrent(copy, dismissal.author()))) {
         return;
       }
     }

@@ -3,8 +3,8 @@ package org.lattice.domain.standing;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.function.Consumer;
-import org.lattice.document.Refusal;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.HandBacks;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -77,7 +77,7 @@ public final class Standings implements Ledger.Listener {
 
   @Override
   public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
-    if (refusal.getCode().equals(Refusal.LAST_OWNER)) {
+    if (HandBacks.mayMend(refusal.getCode())) {
       reviews.wake();
     }
   }
