@@ -4,7 +4,7 @@
 
 **Cause.** Firefox copies nothing of a page's style sheets, and only the HTML was read.
 
-**Fix.** For HTML without computed styles, `PlainCopy` reads the plain text in step with it. A line ends where the plain text has a break and the HTML has one, or a new node. Spaces stay where both have the same. From the first word on which they differ, only the HTML counts.
+**Fix.** For HTML without computed styles, `PlainCopy` reads the plain text in step with it. A line ends where the plain text has a break and the HTML has one, or a new node. Spaces stay where both have the same. From the first word on which they differ, only the HTML counts. (111.1 changed both rules.)
 
 **Test.** "pasted tables, lists and formulas keep their meaning" in typed-and-pasted.test.ts, and clients/firefox_paste_joins_lines_of_commands.mjs. **Cost.** One pass over a paste's plain text.
 

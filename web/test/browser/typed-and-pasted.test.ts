@@ -132,6 +132,10 @@ const PASTED: [html: string, lines: string[], text?: string][] = [
   ["<p>a\n  b</p><ul>\n  <li>\n    c</ul>", ["a b", "bullet c"], "a b\n\n    c"],
   // The plain text of mail may be wrapped, and that of a flex row has a line for each box.
   ["<p>a b</p>", ["a b"], "a\nb"],
+  ["<p class=row><i>a</i> <i>b</i><i class=inline>c</i></p>", ["a bc"], "a\nb\nc"],
+  ["<dl><dt>a<dd>\n    b</dl>", ["a", "b"], "a\n    b"],
+  ["<p>a<br><input type=checkbox>\nb</p>", ["a", "☐ b"], "a\nb"],
+  ["<p><q>a</q></p><div class=log>b\nc</div>", ["a", "b", "c"], '"a"\n\nb\nc'],
   ['<div><p style="display:flex;gap:1em"><b>a</b><b>b</b></p></div>', ["a b"], "a\nb"],
   [
     "<table><tr><td rowspan=3>a<td rowspan=2>b<td>c<tr><td>d<tr><td>e<td>f</table>",

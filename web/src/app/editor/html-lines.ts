@@ -16,7 +16,7 @@ import {
 } from "./html-styles";
 import { columnSpanOf, columnsMergedBefore } from "./html-tables";
 import { Numbering } from "./numbering";
-import { PlainCopy, shownSpaces } from "./plain-copy";
+import { mayBeLine, PlainCopy, shownSpaces } from "./plain-copy";
 import {
   isList,
   type LineAttrs,
@@ -58,6 +58,8 @@ interface Context {
   readonly marks: readonly Mark[];
   readonly font: string;
   readonly lists: number;
+  /** How many elements around this indent its plain text. */
+  readonly margins: number;
   readonly numbers?: ReadonlyMap<Element, number>;
   readonly keepSpaces: boolean;
   /** Whether this was copied from a message. The styles in other code only colour its syntax. */
@@ -92,6 +94,7 @@ export function readHtml(html: string, text = ""): Pasted {
     marks: [],
     font: "",
     lists: 0,
+    margins: 0,
     keepSpaces: false,
     inCell: false,
   });
@@ -112,6 +115,8 @@ class Reader implements Pasted {
   private edgeSpace = false;
   /** The white space that was collapsed since the last word or block, as the HTML has it. */
   private written = "";
+  /** Whether an element that may be a line has begun or ended since the last word. */
+  private atLineEdge = false;
   private hasBlocks = false;
   /** An item that has begun, and has no line yet. */
   private item: LineAttrs | undefined;
@@ -128,7 +133,6 @@ class Reader implements Pasted {
 
   children(parent: Node, context: Context): void {
     const { parting } = context;
-    if (parting) this.plain.abandon();
     let last: Node | undefined;
     let lastShown: Node | undefined;
     for (const child of parent.childNodes) {
@@ -140,6 +144,7 @@ class Reader implements Pasted {
         lastShown = child;
       }
       last = child;
+      if (parting) this.written = "";
       if (child instanceof Text) this.text(inUnicode(child.data, context.font), context, true);
       else if (child instanceof HTMLElement) this.element(child, context);
       else if (child instanceof MathMLElement) this.text(formulaText(child), context);
@@ -224,7 +229,14 @@ class Reader implements Pasted {
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
     else if (BLOCKS.has(tag) || style.display === "block" || outer.parting === "line")
       this.block(element, context, outer);
-    else this.children(element, context);
+    else this.inline(element, context, outer);
+  }
+
+  private inline(element: HTMLElement, context: Context, outer: Context): void {
+    const hasEdges = !outer.parting && mayBeLine(element);
+    this.atLineEdge ||= hasEdges;
+    this.children(element, context);
+    this.atLineEdge ||= hasEdges;
   }
 
   private block(element: HTMLElement, context: Context, outer: Context): void {
@@ -272,7 +284,9 @@ class Reader implements Pasted {
 
   /** An item's number, bullet or box as text, where its line cannot show it. */
   private label(text: string | undefined, context: Context): void {
-    if (text) this.text(`${text} `, { ...context, keepSpaces: false });
+    if (!text) return;
+    this.followBreaks(this.plain.passBreaks(), context);
+    this.text(`${text} `, { ...context, keepSpaces: false });
   }
 
   private breakInCell(context: Context): void {
@@ -340,18 +354,21 @@ class Reader implements Pasted {
   /** Ends the line before these words if a style sheet did. Returns the spaces that one kept there. */
   private followPlain(words: string, startsNode: boolean, context: Context): string {
     const { written } = this;
-    const { attrs, inCell, lists } = context;
     const shown = this.plain.pass(words);
-    if (shown === undefined) {
-      this.plain.abandon();
-      return "";
-    }
-    const mayBreak = !inCell && this.content.length > 0 && (startsNode || written.includes("\n"));
-    if (mayBreak) for (const blank of shown) if (blank === "\n") this.endLine(attrs);
+    if (shown === undefined) this.plain.seek(words);
+    if (shown === undefined || (startsNode && context.parting)) return "";
+    this.followBreaks(shown, context);
     if (written === " " && shown === " ") return "";
-    const spaces = shownSpaces(written, shown, lists + (attrs.line === "quote" ? 1 : 0));
+    const spaces = shownSpaces(written, shown, context.margins);
     if (spaces && spaces === shown) this.space = undefined;
     return spaces;
+  }
+
+  /** The plain text has breaks around each box of a row too, so the HTML must give a reason for them. */
+  private followBreaks(shown: string, { attrs, inCell }: Context): void {
+    const hasReason = this.atLineEdge || this.written.includes("\n");
+    if (inCell || this.content.length === 0 || !hasReason) return;
+    for (const blank of shown) if (blank === "\n") this.endLine(attrs);
   }
 
   /** A line break in the source is only its layout, so it never counts at an edge. */
@@ -369,6 +386,7 @@ class Reader implements Pasted {
     this.space = undefined;
     this.edgeSpace = false;
     this.written = "";
+    this.atLineEdge = false;
     this.content.push(node);
   }
 }
@@ -385,6 +403,7 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
     marks,
     font: fontOf(element, style) ?? outer.font,
     lists: outer.lists + (isListElement ? 1 : 0),
+    margins: outer.margins + (isListElement || /^(blockquote|dd)$/.test(tag) ? 1 : 0),
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
     inCell: outer.inCell,

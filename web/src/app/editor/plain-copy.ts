@@ -1,5 +1,8 @@
-/** How far Firefox indents the plain text of each list or quote. */
+/** How far Firefox indents the plain text of each list, quote or definition. */
 const MARGIN = "    ";
+/** How much the plain text may have in one place that the HTML does not show. */
+const MAX_SURPLUS = 500;
+const LINE_CLASS = /((^|[\s_-])line|Line)(\s|_|$)/;
 
 /**
  * The plain text that was copied together with some HTML, read in step with it. Firefox copies nothing
@@ -23,10 +26,26 @@ export class PlainCopy {
     return text.slice(position, start);
   }
 
-  /** It tells nothing about the rest of the HTML. */
-  abandon(): void {
-    this.position = this.text.length;
+  /** Moves past the line breaks that come next, and returns them. */
+  passBreaks(): string {
+    const [breaks = ""] = /^\s*\n/.exec(this.text.slice(this.position)) ?? [];
+    this.position += breaks.length;
+    return breaks;
   }
+
+  /** Moves past these words if they come soon, as after a quotation mark or a picture's title. */
+  seek(words: string): void {
+    const near = this.text.slice(this.position, this.position + MAX_SURPLUS + words.length);
+    const start = near.indexOf(words.replaceAll("\u00a0", " "));
+    if (start >= 0) this.position += start + words.length;
+  }
+}
+
+/** Whether an inline element's place or name suggests that a style sheet makes a line of it. */
+export function mayBeLine(element: HTMLElement): boolean {
+  return (
+    element.matches("pre > *, pre > code > *, [data-line]") || LINE_CLASS.test(element.className)
+  );
 }
 
 /** The spaces at the end of some white space in the HTML, if the plain text shows them as they are. */
