@@ -28,5 +28,6 @@ export type { Access, Conversation, HostStatus } from "./session/conversation";
 export { Listeners } from "./session/listeners";
 export type { Refusal, SaveState, SubmissionStore, Wait } from "./session/outbox";
 export { type Peer, type Place, samePlace } from "./session/presence";
+export { lastRolesIn } from "./session/role-changes";
 export { typedText } from "./session/typed-text";
 export type { Submission } from "./session/writer";

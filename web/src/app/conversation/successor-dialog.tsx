@@ -1,5 +1,5 @@
 import { useRef, useState } from "preact/hooks";
-import { type Conversation, hostOf, HttpError, type Role } from "../../client";
+import { type Conversation, hostOf, HttpError, lastRolesIn, type Role } from "../../client";
 import { useSession } from "../account/session";
 import { KeptText } from "../shell/kept-text";
 import { navigate } from "../shell/route";
@@ -32,7 +32,7 @@ function lacksInheritance(failure: unknown): boolean {
 }
 
 export function SuccessorDialog({ conversation, newcomers = "", role = "editor" }: Props) {
-  const { api, client, address: me, inbox, held } = useSession();
+  const { api, client, address: me, inbox, held, store } = useSession();
   useLive(conversation);
   const { id, document, host, saveState } = conversation;
   const heldHere = held.all.value.filter((it) => it.conversation === id);
@@ -57,31 +57,44 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
     .filter((message) => !document?.awaitsMessage(message))
     .reduce((last, { timeMs, changedMs }) => Math.max(last, timeMs, changedMs), 0);
 
-  const submit = (field: (name: string) => string) => {
-    const { addresses, error } = parseAddresses(field("people"));
-    setError(error);
-    if (error || isBusy) return;
+  const create = async (chosen: readonly string[]) => {
+    // Neither this tab's document nor the server knows of a change that waits in another tab.
+    const onDevice = lastRolesIn(await store.shared.unanswered(id).catch(() => []));
+    const isRemoved = (address: string) => onDevice.has(address) && !onDevice.get(address);
+    const addresses = chosen.filter((address) => !present.includes(address) || !isRemoved(address));
     const { waitingRoles } = conversation;
     const people = addresses.map((address) => ({
       address,
-      role: lowerOf(roles.get(address) ?? role, waitingRoles.get(address)),
+      role: lowerOf(
+        lowerOf(roles.get(address) ?? role, waitingRoles.get(address)),
+        onDevice.get(address),
+      ),
     }));
     const inherited = addresses.filter((address) => present.includes(address));
     const request = JSON.stringify([people, inherited]);
     const name = names.get(request) ?? client.newName();
     names.set(request, name);
-    setBusy(true);
     const making = api.successor(id, people, name, name, inherited).catch((failure: unknown) => {
       if (heldHere.length > 0 || !lacksInheritance(failure)) throw failure;
       return api.successor(id, people, name, name);
     });
-    making.then(
+    return making.catch((failure: unknown) => {
+      if (!isUnanswered(failure)) names.delete(request);
+      throw failure;
+    });
+  };
+
+  const submit = (field: (name: string) => string) => {
+    const { addresses, error } = parseAddresses(field("people"));
+    setError(error);
+    if (error || isBusy) return;
+    setBusy(true);
+    create(addresses).then(
       (successor) => {
         closeDialog();
         navigate({ conversation: successor });
       },
       (failure: unknown) => {
-        if (!isUnanswered(failure)) names.delete(request);
         setBusy(false);
         setError(describe(failure));
       },

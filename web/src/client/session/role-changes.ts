@@ -26,12 +26,21 @@ function alone(writer: Writer, address: string, ops: readonly Op[], base: Head):
 /** By address: the role of an invitation or a role change that no other unsaved change of that person follows. */
 export function waitingRolesIn(unsaved: readonly Submission[]): Map<string, Role> {
   const waiting = new Map<string, Role>();
-  const changes = unsaved.filter(({ turn }) => turn !== undefined);
-  for (const change of changes.sort((a, b) => (a.turn ?? 0) - (b.turn ?? 0))) {
+  for (const change of inTurn(unsaved)) {
     for (const [address, role] of peopleIn(change).roles) {
       if (role && change.roleOf) waiting.set(address, role);
       else waiting.delete(address);
     }
   }
   return waiting;
+}
+
+/** By address: the role that the last of these changes gives, or undefined if it is a removal. */
+export function lastRolesIn(unsaved: readonly Submission[]): Map<string, Role | undefined> {
+  return new Map(inTurn(unsaved).flatMap((change) => [...peopleIn(change).roles]));
+}
+
+function inTurn(unsaved: readonly Submission[]): Submission[] {
+  const changes = unsaved.filter(({ turn }) => turn !== undefined);
+  return changes.sort((a, b) => (a.turn ?? 0) - (b.turn ?? 0));
 }
