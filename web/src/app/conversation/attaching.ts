@@ -145,10 +145,15 @@ class Attachment implements Destination {
     else write();
   }
 
-  private leftIn({ items }: Message): Item | undefined {
-    const arrived = this.ahead.map((it) => it instanceof Attachment && items.heirOf(it.item));
+  private leftIn(message: Message): Item | undefined {
+    const { items } = message;
+    const latest = (item: Item | undefined) => {
+      const heir = items.heirOf(item);
+      return heir && historyOf(message).latest(heir);
+    };
+    const arrived = this.ahead.map((it) => it instanceof Attachment && latest(it.item));
     // A new snapshot knows nothing of the old one's items.
-    let left = this.left && (items.heirOf(this.left) ?? items.before(items.length));
+    let left = this.left && (latest(this.left) ?? items.before(items.length));
     const position = items.visiblePositionAfter(left);
     for (const [i, next] of items.slice(position, position + arrived.length + 1).entries()) {
       const describesFirstLine = position + i === 0 && next.char === LINE_MARKER;

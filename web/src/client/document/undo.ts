@@ -352,7 +352,7 @@ export class UndoHistory {
   }
 
   /** The item, or what stands for it now that this writer or another has restored it. */
-  private latest(item: Item): Item {
+  latest(item: Item): Item {
     const own = this.copies.get(item);
     if (own) return this.latest(own);
     const others = this.message.items.restorations.copiesOf(item).map((copy) => this.latest(copy));
