@@ -15,21 +15,21 @@ export function settleSelection(view: EditorView): void {
     view.dispatch(tr.setSelection(TextSelection.create(doc, from - 2, to)));
 }
 
-/** Browsers take a file for a part of the word beside it. */
-export function deleteWordUpToFile(view: EditorView, event: InputEvent): void {
+/** Browsers take a file or a reply's anchor for a part of the word beside it. */
+export function deleteWordUpToAtom(view: EditorView, event: InputEvent): void {
   const [range] = event.getTargetRanges();
   const { tr, doc, selection } = view.state;
   if (!range || !selection.empty || !event.cancelable) return;
   const isBackward = event.inputType === "deleteWordBackward";
   const start = view.posAtDOM(range.startContainer, range.startOffset, -1);
   const end = view.posAtDOM(range.endContainer, range.endOffset, 1);
-  const files: number[] = [];
+  const atoms: number[] = [];
   doc.nodesBetween(start, end, ({ type }, position) => {
-    if (type === schema.nodes.file) files.push(position);
+    if (type === schema.nodes.file || type === schema.nodes.anchor) atoms.push(position);
   });
-  const file = files.at(isBackward ? -1 : 0);
-  if (file === undefined) return;
-  const [from, to] = isBackward ? [file + 1, selection.head] : [selection.head, file];
+  const atom = atoms.at(isBackward ? -1 : 0);
+  if (atom === undefined) return;
+  const [from, to] = isBackward ? [atom + 1, selection.head] : [selection.head, atom];
   if (from >= to) return;
   event.preventDefault();
   view.dispatch(tr.delete(from, to).scrollIntoView());

@@ -21,7 +21,7 @@ import { AddressEdits } from "./address-edits";
 import { mendLink } from "./address-links";
 import { CodeFolding } from "./code-folding";
 import { copying } from "./copying";
-import { deleteWordUpToFile, settleSelection } from "./deleting";
+import { deleteWordUpToAtom, settleSelection } from "./deleting";
 import type { Action } from "./formats";
 import { holdSelection } from "./held-selection";
 import { actionKeys, editingKeys, keepCaretOutOfFile } from "./keys";
@@ -194,7 +194,7 @@ export class MessageEditor {
           beforeinput: (view, event) => {
             if (event.inputType === "insertText") typeOverSelection(view, event);
             if (event.inputType === "insertCompositionText") holdCaretOfComposition(view, event);
-            if (event.inputType.startsWith("deleteWord")) deleteWordUpToFile(view, event);
+            if (event.inputType.startsWith("deleteWord")) deleteWordUpToAtom(view, event);
             // The browser's own undo, from its menu or a shake, knows nothing of other people.
             // It has one stack for the page, so it also comes here from Ctrl+Z in other fields.
             if (!event.inputType.startsWith("history")) return;
