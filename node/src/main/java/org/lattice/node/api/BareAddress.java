@@ -7,10 +7,11 @@ final class BareAddress {
   /** At its end, these belong to the sentence. */
   static final CharMatcher PUNCTUATION = CharMatcher.anyOf(".,;:!?)]'\"\\…”’»。、，！？）");
 
-  private static final CharMatcher OPENING = CharMatcher.anyOf("([{");
-  private static final CharMatcher CLOSING = CharMatcher.anyOf(")]}");
+  private static final CharMatcher OPENING = CharMatcher.anyOf("([{（");
+  private static final CharMatcher CLOSING = CharMatcher.anyOf(")]}）");
   private static final CharMatcher QUOTES = CharMatcher.anyOf("\"'");
   private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;|");
+  private static final CharMatcher BEFORE_VALUE = CharMatcher.anyOf("=:+~");
 
   private BareAddress() {}
 
@@ -51,7 +52,9 @@ final class BareAddress {
   }
 
   private static boolean opensValue(String text, int at) {
-    return QUOTES.matches(text.charAt(at)) && text.charAt(at - 1) == '=' && !endsString(text, at);
+    return QUOTES.matches(text.charAt(at))
+        && (BEFORE_VALUE.matches(text.charAt(at - 1)) || text.startsWith("%20", at - 3))
+        && !endsString(text, at);
   }
 
   private static boolean endsString(String text, int at) {

@@ -45,7 +45,9 @@ final class SlackText {
             (?:\\|(?<label>[^<>]*+))?>
           | (?<other><[a-z][a-z0-9+.-]*+:[^<>|\\s]++ (?:\\|[^<>]*+)?>)
           | (?<url>(?<=<)https?://[^\\s<>`|]++
-            | https?://[^\\s<>`]+? (?=[\\s<>`。、，；：！？「」『』（）“”] | &[lg]t; | \\z))
+            | https?://[^\\s<>`]+? (?=[\\s<>`。、，；：！？「」『』“”] | &[lg]t; | \\z
+              | (?! (?<=\\P{ASCII}) （ [\\p{L}\\p{N}]{1,40} ）) （       # but for /東京（都）
+              | ） (?<! \\P{ASCII} （ [\\p{L}\\p{N}]{1,40} ）)))
           | (?<unlinked>://[^\\s<>`]++)
           """,
           Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);

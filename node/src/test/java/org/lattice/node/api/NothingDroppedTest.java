@@ -190,7 +190,17 @@ class NothingDroppedTest {
     return switch (sign) {
       case "W" -> word("");
       case "U" -> address(oneOf("", "-*", "_", "/~", "?a&b"));
-      case "A" -> address(oneOf("", "_(a)", "?q={\"a\":[\"b\"]}", "?q=\"a\"&b", "/it's", "/駅"));
+      case "A" ->
+          address(
+              oneOf(
+                  "",
+                  "_(a)",
+                  "?q={\"a\":[\"b\"]}",
+                  "?q=\"a\"&b",
+                  "?q=a:\"b\"&c",
+                  "/it's",
+                  "/駅",
+                  "/駅（東）"));
       case "M" -> some("\\n", () -> oneOf("", "> ", "*.log ", "_tmp ") + markup("*_~"));
       case "P" -> fill("{'type':'plain_text','text':'$W'}");
       case "C" ->
