@@ -6,9 +6,10 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,15 +96,10 @@ public final class Contacts {
 
   private CompletableFuture<Void> learn(Circle circle, String address, List<Summary> page) {
     Map<String, String> now = new LinkedHashMap<>();
-    Set<String> toAsk = new LinkedHashSet<>();
     for (Summary summary : page) {
-      for (String other :
-          Sets.difference(summary.participants().keySet(), summary.absent().keySet())) {
+      for (String other : present(summary)) {
         if (!now.containsKey(other) && !other.equals(address)) {
           now.put(other, circle.names.getOrDefault(other, ""));
-          if (!Names.isAt(other, Names.domainOf(address))) {
-            toAsk.add(summary.id());
-          }
         }
       }
     }
@@ -111,21 +107,45 @@ public final class Contacts {
     while (circles.values().stream().mapToInt(one -> one.names.size()).sum() > MOST_IN_ALL) {
       circles.remove(circles.keySet().iterator().next());
     }
-    Iterator<Summary> left = page.stream().filter(one -> toAsk.contains(one.id())).iterator();
-    return CompletableFuture.allOf(
-        Stream.generate(() -> askInTurn(left, circle))
-            .limit(ASKED_AT_ONCE)
-            .toArray(CompletableFuture<?>[]::new));
+    return askLatest(circle, Names.domainOf(address), page, new HashSet<>());
   }
 
-  private CompletableFuture<Void> askInTurn(Iterator<Summary> left, Circle circle) {
+  /** Asks in each person's latest conversation, and if its host cannot tell, in another host's. */
+  private CompletableFuture<Void> askLatest(
+      Circle circle, String home, List<Summary> page, Set<String> asked) {
+    Set<String> met = new HashSet<>();
+    List<Summary> toAsk = new ArrayList<>();
+    for (Summary summary : page) {
+      if (met.addAll(Sets.filter(present(summary), other -> !Names.isAt(other, home)))
+          && asked.add(summary.id())) {
+        toAsk.add(summary);
+      }
+    }
+    Iterator<Summary> left = toAsk.iterator();
+    List<Summary> usable = new ArrayList<>(page);
+    return CompletableFuture.allOf(
+            Stream.generate(() -> askInTurn(left, circle, usable))
+                .limit(ASKED_AT_ONCE)
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ ->
+                usable.size() == page.size()
+                    ? completedFuture(null)
+                    : askLatest(circle, home, usable, asked));
+  }
+
+  private static Set<String> present(Summary summary) {
+    return Sets.difference(summary.participants().keySet(), summary.absent().keySet());
+  }
+
+  private CompletableFuture<Void> askInTurn(
+      Iterator<Summary> left, Circle circle, List<Summary> usable) {
     if (!left.hasNext()) {
       return completedFuture(null);
     }
     Summary summary = left.next();
     String id = summary.id();
-    Set<String> present =
-        Sets.difference(summary.participants().keySet(), summary.absent().keySet());
+    Set<String> present = present(summary);
     return names
         .told(id, true)
         .thenCompose(
@@ -134,7 +154,11 @@ public final class Contacts {
             told -> {
               Maps.filterKeys(told.getNamesMap(), present::contains).forEach(circle.names::replace);
               circle.lacksNames |= names.lacksAny(id, told, present);
-              return askInTurn(left, circle);
+              String host = Names.hostOf(id);
+              if (told.getUntoldList().contains(host)) {
+                usable.removeIf(one -> Names.isHostedBy(one.id(), host));
+              }
+              return askInTurn(left, circle, usable);
             });
   }
 }

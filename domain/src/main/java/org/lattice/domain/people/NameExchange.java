@@ -97,7 +97,8 @@ final class NameExchange {
     if (last != null) {
       int names = last.known().getNamesCount();
       long fresh = FRESH_NANOS_EACH * (2L + last.domainsAsked() + names);
-      if (loop.nanos() - last.nanos() < (mayBeOld && names > 0 ? STALE_NANOS : fresh)) {
+      boolean lasts = mayBeOld && names > 0 && last.known().getUntoldCount() == 0;
+      if (loop.nanos() - last.nanos() < (lasts ? STALE_NANOS : fresh)) {
         return completedFuture(last.known());
       }
     }
@@ -248,12 +249,14 @@ final class NameExchange {
     private final String conversation;
     private final boolean hosted;
     private final Map<String, String> names;
+    private final List<String> untoldBefore;
     private int asked;
 
     Inquiry(String conversation, KnownNames before) {
       this.conversation = conversation;
       this.hosted = Names.isHostedBy(conversation, domain);
       this.names = everyone(before);
+      this.untoldBefore = before.getUntoldList();
     }
 
     void begin() {
@@ -319,8 +322,15 @@ final class NameExchange {
       return name.length() <= 2 * PersonNames.LONGEST ? PersonNames.shown(name) : "";
     }
 
+    /** The awaited domains that have never answered. */
+    private Stream<String> mute() {
+      return awaited.stream().filter(peer -> !requireNonNull(unasked.get(peer)).hasAnswered);
+    }
+
     private void settle() {
-      KnownNames all = known(names, untold).build();
+      Set<String> untoldNow = new TreeSet<>(untold);
+      mute().filter(untoldBefore::contains).forEach(untoldNow::add);
+      KnownNames all = known(names, untoldNow).build();
       learnt.put(conversation, new Learnt(all, asked, loop.nanos()));
       result.complete(all);
     }
@@ -329,9 +339,7 @@ final class NameExchange {
       patience.cancel();
       end.cancel();
       underWay.remove(conversation, this);
-      awaited.stream()
-          .filter(peer -> !requireNonNull(unasked.get(peer)).hasAnswered)
-          .forEach(untold::add);
+      mute().forEach(untold::add);
       settle();
     }
   }

@@ -69,6 +69,30 @@ class NameExchangeTest {
     assertThat(out("b.test").getNameRequestsList()).containsExactly(FOLLOWED);
   }
 
+  @Test
+  void aPeerThatNeverAnswersStaysUntoldWhileItIsAskedAgain() {
+    var _ = names(FOLLOWED);
+    scheduler.runFor(Duration.ofSeconds(15));
+
+    var again = exchange.foreign(FOLLOWED, false);
+    scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThat(again.resultNow().getUntoldList()).containsExactly("b.test");
+  }
+
+  @Test
+  void anAnswerThatLacksADomainIsSoonAskedForAgain() {
+    var _ = names(HOSTED);
+    tell("b.test", HOSTED, Map.of("bob@b.test", "Bob"));
+    scheduler.runFor(Duration.ofSeconds(15));
+
+    var again = exchange.foreign(HOSTED, true);
+    tell("b.test", HOSTED, Map.of("bob@b.test", "Bob"));
+    tell("c.test", HOSTED, Map.of("cat@c.test", "Cat"));
+
+    assertThat(again.resultNow().getNamesMap()).containsEntry("cat@c.test", "Cat");
+  }
+
   private CompletableFuture<Map<String, String>> names(String conversation) {
     return exchange.foreign(conversation, false).thenApply(KnownNames::getNamesMap);
   }
