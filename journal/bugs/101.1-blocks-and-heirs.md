@@ -7,7 +7,7 @@
 | 101.1 | The repeat of a saved write got 404 while a later invitation was being declined. | A declined account counted as a stranger, who is shown an empty document. | One that may have written there has its repeat looked for. |
 | 101.3 | The same, for good, after a restore brought back a block. | The removal in the returning history deleted the row that says he was invited. | That row stays if the removal may be from before the restore. |
 | 101.2 | A decline handed the conversation to another who blocked the same inviter. | Being named heir counted as a friend's invitation. | It leaves a declined invitation declined. |
-| 101.6, 101.7 | Under a wrong clock, a restored block removed a reader, or a new block did nothing. | The host's time was compared with this domain's. | Every decline in a restored domain is judged by the leader, which allows for the host's clock. A restore that is dated in the future dates nothing. |
+| 101.6, 101.7 | Under a wrong clock, a restored block removed a reader, or a new block did nothing. | The host's time was compared with this domain's. | Every decline in a restored domain is judged by the leader, which allows for the host's clock. [A second fix](110-after-the-fixes-of-access.md) followed. |
 | 101.9 | A lifted block removed a writer whose role changed during the restore. | The change of role took the invitation's place in the row. | The row keeps both versions. |
 | 101.4 | A dismissal made a disabled account the only owner. | Heirs went by the history, which states few disablings. | This domain's disabled accounts come last. |
 | 101.5 | A reader could not take over from a disabled owner and editor. | The same. | Once no owner is present, each domain states its disabled editors. |

@@ -1,4 +1,4 @@
-# 108.1 to 108.6: What the fixes of disks and memory left or caused
+# 108.1 to 108.7: What the fixes of disks and memory left or caused
 
 **Found by** a tester who was asked to break [103.1](103.1-one-hung-or-failed-disk.md)'s fix and [94](94-calls-without-the-document.md)'s. The last two rows were leads of the testers of the core and of access.
 
@@ -17,3 +17,4 @@ For the hung reads we first had a node resign that waited for one entry. The wai
 **Tests.** `FailingDiskTest`, `SmallHeapsTest` and `ExpiredCallerTest`, each seen to fail, and the tester's scripts. Hung reads were only simulated.
 
 **What remains.** A write by someone who has left a conversation that is too large still gets 503, since only the document shows whether it is a repeat. `who_left_a_conversation_too_large_gets_503_for_good.py` shows that.
+In such a conversation the follower also acts on no block and states no standing (108.7), since a review needs the document. We made no attempt at that.

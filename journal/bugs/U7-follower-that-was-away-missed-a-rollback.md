@@ -15,3 +15,5 @@ A random name for each of the host's terms was the other design. It needs both e
 **Cost.** At most one want on each connection, and from format 5 one small row beside the position.
 
 **Left.** These still show only when the conversation is opened or changed: the follower held nothing that was lost, and the host wrote for it at a reused index; or only some of a split host's shards went back.
+
+The test of the first passed by chance once invitations were logged: its 50 keys had made only a few entries. It now makes one for each key, and fails again.

@@ -134,7 +134,15 @@ class WentBackTest extends ShardStory {
 
   @Test
   void aGroupOutlastsARootThatWentBack() {
-    Provisioning directory = loseAtTheRoot(before -> before.putGroup(draft("1")));
+    Provisioning directory =
+        loseAtTheRoot(
+            before ->
+                before
+                    .putGroup(draft("1"))
+                    .thenCompose(
+                        made ->
+                            new Groups(sharded.leader().domain())
+                                .replace(made.orElseThrow().row(), Map.of())));
 
     var found = sharded.call(_ -> directory.find(Resources.GROUPS, "1"));
 

@@ -1,12 +1,15 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.service.DomainAccess;
@@ -31,7 +34,7 @@ public record BlockList(DomainAccess domain, String address) {
                   all.size() < MOST || all.contains(target),
                   "You can block at most %s. Try a whole domain.",
                   MOST);
-              return write(Blocks.row(address, target, nowMillis));
+              return write(dated(Blocks.row(address, target, nowMillis), nowMillis));
             });
   }
 
@@ -39,13 +42,31 @@ public record BlockList(DomainAccess domain, String address) {
     return write(Stored.delete(Keys.BLOCKED.of(address, target(typed))));
   }
 
+  /** One that is newer than a restore has stood since it was made, whatever clock dated that. */
+  private Row dated(Row row, long nowMillis) {
+    long index = ledger().appliedIndex();
+    return ledger().format() >= 5 && Restores.lieBetween(0, index)
+        ? Stored.put(
+            row.getKey().toByteArray(),
+            Stored.wrap(Blocks.withStoodSince(row.getValue().toByteArray(), nowMillis, index)))
+        : row;
+  }
+
+  private boolean wasLifted(byte[] row) {
+    return Blocks.stoodSince(row, ledger().appliedIndex()).orElse(0) == Long.MAX_VALUE;
+  }
+
+  private Ledger ledger() {
+    return requireNonNull(domain.services()).ledger();
+  }
+
   /** Completes once every shard has it. */
   private CompletableFuture<Boolean> write(Row row) {
     return AccountLog.changeOnceUpgraded(
         domain,
         change -> {
-          boolean blocked = change.read(row.getKey().toByteArray()) != null;
-          if (blocked != row.hasValue()) {
+          byte[] old = change.read(row.getKey().toByteArray());
+          if (old == null ? row.hasValue() : !row.hasValue() || wasLifted(old)) {
             change.write(row);
           }
           change.awaitEarlierLeaders();

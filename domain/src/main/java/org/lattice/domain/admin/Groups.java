@@ -136,10 +136,7 @@ public final class Groups {
 
   private CompletableFuture<Void> write(
       String group, @Nullable ResourceRow written, Iterator<List<Row>> entries) {
-    if (!entries.hasNext()) {
-      return completedFuture(null);
-    }
-    List<Row> rows = entries.next();
+    List<Row> rows = Iterators.getNext(entries, List.of());
     Function<AccountChange, Boolean> fill =
         change -> {
           // Every later call rewrites this row. Until one has, this call is never too late.
@@ -155,7 +152,8 @@ public final class Groups {
         };
     return domain
         .call(services -> AccountLog.change(services, fill))
-        .thenCompose(_ -> write(group, written, entries));
+        .thenCompose(
+            _ -> entries.hasNext() ? write(group, written, entries) : completedFuture(null));
   }
 
   private static Optional<ResourceRow> asSent(@Nullable ResourceRow group) {

@@ -123,7 +123,13 @@ public final class Provisioning {
   public CompletableFuture<Optional<Resource>> putGroup(Draft draft) {
     String name = PersonNames.shown(draft.unique().value());
     var group = new Resource(draft.next().toBuilder().setName(name).build(), true);
-    return put(Resources.GROUPS, draft, _ -> group);
+    return put(
+        Resources.GROUPS,
+        draft,
+        change -> {
+          change.letShardsLag(); // The change of its members follows, and waits.
+          return group;
+        });
   }
 
   /** The account stays, disabled, so that nobody else gets its address. */

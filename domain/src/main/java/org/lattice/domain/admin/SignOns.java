@@ -6,12 +6,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.account.AccountChange;
@@ -29,6 +30,8 @@ import org.lattice.platform.Store;
 
 /** Accounts that are linked to people whom a provider knows. See journal/sign-on.md. */
 public final class SignOns {
+  private static final int MOST_NAMESAKES = 16;
+
   private final DomainAccess domain;
 
   /**
@@ -154,7 +157,7 @@ public final class SignOns {
     Resources.Term subject = new Resources.Term("externalId", identity.getSubject());
     if (!to.getResource().isEmpty()
         && !Resources.USERS.has(change, to.getResource(), subject)
-        && userWith(subject).isPresent()) {
+        && !usersWith(subject).isEmpty()) {
       throw new AccountConflictException(
           "The directory has %s and the subject given for it as two users. Delete one of them there first."
               .formatted(name));
@@ -169,10 +172,12 @@ public final class SignOns {
     String holder = Links.lastHolder(change, identity);
     return holder != null
         ? holder
-        : userWith(new Resources.Term("externalId", identity.getSubject()))
-            .map(id -> Resources.USERS.find(change::read, id))
+        : usersWith(new Resources.Term("externalId", identity.getSubject())).stream()
+            .flatMap(id -> Stream.ofNullable(Resources.USERS.find(change::read, id)))
+            .filter(user -> user.getJson().contains(identity.getSubject())) // Terms ignore case.
             .map(ResourceRow::getName)
             .filter(name -> !change.guarded().get(name).hasIdentity())
+            .min(Comparator.comparing(name -> hasLeft(change, name)))
             .orElse(null);
   }
 
@@ -181,13 +186,15 @@ public final class SignOns {
     return row.getDeactivated() || row.getLeft();
   }
 
-  /** The id of one that has the term. */
-  private Optional<String> userWith(Resources.Term term) {
+  private List<String> usersWith(Resources.Term term) {
     byte[] prefix = Resources.USERS.prefix(term);
-    List<String> first = new ArrayList<>();
+    List<String> ids = new ArrayList<>();
     Store store = requireNonNull(domain.services()).ledger().store();
-    store.scan(prefix, Keys.end(prefix), (_, id) -> !first.add(new String(id, UTF_8)));
-    return first.stream().findFirst();
+    store.scan(
+        prefix,
+        Keys.end(prefix),
+        (_, id) -> ids.add(new String(id, UTF_8)) && ids.size() < MOST_NAMESAKES);
+    return ids;
   }
 
   private static AccountConflictException disabled() {

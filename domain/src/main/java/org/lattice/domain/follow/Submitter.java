@@ -14,6 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Step;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -99,6 +100,7 @@ public final class Submitter {
     int attempts;
     boolean refusalLogged;
     boolean inLine;
+    boolean waitsItsTurn;
 
     /** It has sent a delta that is too large to go live. */
     boolean large;
@@ -338,6 +340,7 @@ public final class Submitter {
   private void lineUp(Progress writer, @Nullable Delta delta) {
     if (delta != null && delta.number() == 1 && !isDeparture(delta)) {
       writer.inLine = true;
+      writer.waitsItsTurn = !isTyping(delta);
       lines.put(writer.key.line(), writer);
     }
   }
@@ -359,8 +362,18 @@ public final class Submitter {
     return waitsInLine(writer) || waitsToDepart(writer, delta);
   }
 
+  /** It merges in any order, so a second editor's first keystroke need not wait. */
+  private static boolean isTyping(Delta delta) {
+    return delta.ops().stream()
+        .allMatch(
+            op ->
+                op instanceof Op.Edit edit
+                    && edit.steps().stream().noneMatch(Step.Format.class::isInstance));
+  }
+
   private boolean waitsInLine(Progress writer) {
     return writer.inLine
+        && writer.waitsItsTurn
         && lines.get(writer.key.line()).stream()
             .takeWhile(other -> !other.equals(writer))
             .anyMatch(other -> !hasHadItsTurn(other.key.conversation(), other.key.writer()));

@@ -130,7 +130,7 @@ final class Effects {
           reviews = true;
         } else if (format >= 5
             && op instanceof Op.SetStanding set
-            && set.standing() == Standing.DISABLED
+            && set.standing() != Standing.PRESENT
             && !requireNonNullElse(locals, copy.locals).isEmpty()) {
           // If that was the last owner, this domain's disabled editors must be stated too.
           Invitations.review(

@@ -2,6 +2,7 @@ package org.lattice.domain.standing;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
@@ -25,6 +26,9 @@ import org.lattice.protocol.Version;
 record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) {
   /** Bounds what a host that refuses them all can cost. */
   private static final int MOST_HEIRS_TRIED = 3;
+
+  /** Two clocks and a link date an invitation, so a block that was lifted spares so much more. */
+  private static final long DOUBT_MILLIS = 600_000;
 
   /** Returns whether more is to be done. The conversation's document is checked. */
   boolean step(ConversationCopy copy, String address, Consumer<Delta> submit) {
@@ -84,14 +88,14 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     Version invitation = Departures.versionAt(ledger, copy, version);
     long invited = current.onOwnClock(copy.host(), invitation.entry().timeMillis());
     long restored = ledger.invitations().beganMillis();
-    // A restore that a fast clock has dated says nothing of what came before it.
-    long unlessKnown =
-        copy.hosted() || restored <= ledger.keyClock().wallMillis() ? Long.MAX_VALUE : 0;
-    return (!copy.hosted() && invited >= restored)
-        || Blocks.against(ledger.store(), address, invitation.writer().author())
-            .anyMatch(
-                row ->
-                    Blocks.stoodSince(row, ledger.appliedIndex()).orElse(unlessKnown) <= invited);
+    return Blocks.against(ledger.store(), address, invitation.writer().author())
+        .map(row -> Blocks.stoodSince(row, ledger.appliedIndex()))
+        .anyMatch(
+            since -> {
+              long doubt = since.equals(OptionalLong.of(Long.MAX_VALUE)) ? DOUBT_MILLIS : 0;
+              return since.orElse(Long.MAX_VALUE) <= invited
+                  || (!copy.hosted() && invited >= restored + doubt);
+            });
   }
 
   private void admit(ConversationCopy copy, String address) {

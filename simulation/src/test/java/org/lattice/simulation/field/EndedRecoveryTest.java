@@ -204,7 +204,7 @@ class EndedRecoveryTest {
     federation.runFor(Duration.ofSeconds(10));
     List<SimulatedStorage> old = host.nodes().stream().map(node -> node.storage().copy()).toList();
     var user = federation.user(ALICE);
-    write(user.create("lost", ">", List.of()), 50);
+    lengthenLog(user.create("lost", ">", List.of()), 50);
     user.client().disconnect();
     federation.user(BOB).open(PAD).close();
     federation.runFor(Duration.ofSeconds(10));
@@ -212,13 +212,21 @@ class EndedRecoveryTest {
     host.nodes().forEach(SimulatedNode::kill);
     host.nodes().forEach(node -> node.restart(old.get(node.number())));
     String fresh = federation.user(ALICE).create("fresh", ">", List.of(BOB)).id();
-    write(federation.user(ALICE).create("private", ">", List.of()), 200);
+    lengthenLog(federation.user(ALICE).create("private", ">", List.of()), 200);
 
     federation.heal(follower.name());
 
     federation.runFor(Duration.ofMinutes(1));
     var services = requireNonNull(follower.leader().domain().services());
     assertThat(services.ledger().conversation(fresh).version()).isOne();
+  }
+
+  /** Keys that are typed at once share an entry. */
+  private void lengthenLog(OpenConversation pad, int entries) {
+    for (int i = 0; i < entries; i++) {
+      write(pad, 1);
+      federation.runFor(Duration.ofMillis(100));
+    }
   }
 
   @Test

@@ -1,0 +1,106 @@
+"""Someone who left the directory before sign-on was set up signs on to an enabled account.
+
+The provider still vouches for them, and their `userName`s are not their email addresses.
+Ann's user is deleted. Bea's is deactivated by a PUT that leaves out her externalId.
+
+--control: they leave once sign-on is set up.
+
+Tags: known issue
+"""
+
+import base64
+import json
+import subprocess
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from urllib.parse import parse_qs, urlencode, urlparse
+
+from links import start
+from pushes import text
+from rig import CONTROL, Rig, call, main, need, steadily
+
+
+def provide(rig: Rig) -> str:
+    """A provider whose codes are a subject and a nonce."""
+    issuer, key = f"http://127.0.0.1:{rig.base + 50}", str(rig.folder / "provider.key")
+    subprocess.run(["openssl", "genrsa", "-out", key, "2048"], check=True, capture_output=True)
+    modulus = subprocess.check_output(["openssl", "rsa", "-in", key, "-noout", "-modulus"])
+
+    class Handler(BaseHTTPRequestHandler):
+        def answer(self, body: object) -> None:
+            self.send_response_only(200)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+        def do_GET(self) -> None:
+            public = {"kty": "RSA", "e": "AQAB", "n": text(base64.b16decode(modulus[8:].strip()))}
+            if self.path == "/keys":
+                return self.answer({"keys": [public]})
+            self.answer({
+                "issuer": issuer, "authorization_endpoint": issuer + "/in",
+                "token_endpoint": issuer + "/token", "jwks_uri": issuer + "/keys",
+                "subject_types_supported": ["public"]})
+
+        def do_POST(self) -> None:
+            form = parse_qs(self.rfile.read(int(self.headers["Content-Length"])).decode())
+            subject, nonce = form["code"][0].split(":")
+            claims = {"iss": issuer, "sub": subject, "aud": "lattice", "nonce": nonce,
+                      "iat": int(time.time()), "exp": int(time.time()) + 300, "name": subject,
+                      "email": subject + "@alpha.test", "email_verified": True}
+            signed = text(b'{"alg":"RS256"}') + "." + text(json.dumps(claims).encode())
+            signature = subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", key],
+                                                input=signed.encode())
+            self.answer({"access_token": "a", "token_type": "Bearer",
+                         "id_token": f"{signed}.{text(signature)}"})
+
+    start(ThreadingHTTPServer(("127.0.0.1", rig.base + 50), Handler).serve_forever)
+    return issuer
+
+
+def story(rig: Rig) -> str | None:
+    alpha = rig.domain("alpha.test", 1)
+    node = alpha.nodes[0]
+    rig.federate()
+
+    def scim(method: str, path: str, user: object = None) -> Any:
+        code, answer = steadily(lambda: call(node.port, method, "/scim/v2/Users" + path,
+                                             node.secret, user))
+        need(code in (200, 201, 204), f"{code} {answer}")
+        return answer
+
+    def sign_on(subject: str) -> tuple[int, Any]:
+        origin = {"origin": f"http://127.0.0.1:{node.port}"}
+        began = call(node.port, "POST", "/v1/sign-on/start", body=origin)[1]
+        asked = parse_qs(urlparse(began["url"]).query)
+        query = urlencode({"state": asked["state"][0], "code": f"{subject}:{asked['nonce'][0]}"})
+        return call(node.port, "POST", "/v1/sign-on/finish",
+                    body=origin | {"flow": began["flow"], "query": query})
+
+    ids = {name: scim("POST", "", {"userName": f"{name}.lee@alpha.test", "externalId": name})["id"]
+           for name in ("ann", "bea")}
+
+    def leave() -> None:
+        scim("DELETE", "/" + ids["ann"])
+        scim("PUT", "/" + ids["bea"], {"userName": "bea.lee@alpha.test", "active": False})
+
+    if not CONTROL:
+        leave()
+    node.stop()
+    (alpha.folder / "client.secret").write_text("x" * 32)
+    node.config.write_text(node.config.read_text() + f"""[sign_on]
+issuer = "{provide(rig)}"
+client_id = "lattice"
+client_secret = "client.secret"
+create_accounts = true
+""")
+    alpha.start()
+    need(sign_on("cat")[0] == 200, "nobody can sign on")
+    if CONTROL:
+        leave()
+    wrong = [name for name in ids if sign_on(name)[0] == 200]
+    return f"{wrong} have left, and sign on" if wrong else None
+
+
+main(story)
