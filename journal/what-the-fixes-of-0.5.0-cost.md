@@ -6,5 +6,8 @@ Each scenario ran three times on 7a44f7d6 and on the later commit, in turn, on o
 |---|---|---|---|
 | `everyday` | 7a44f7d6 | 111.2, 110.9, 111.3 | 254.8, 258.7, 256.8 |
 | | 78d40897 | 111.5, 111.4, 111.5 | 238.5, 242.1, 247.2 |
+| `hot`, first phase cut to 25 s | 7a44f7d6 | 154.2, 133.0, 139.1 | 103.5, 108.3, 107.6 |
+| | dcf58f02 | 137.0, 146.2, 134.4 | 107.1, 103.7, 107.7 |
 
 So the everyday load waits 0.3 ms longer, and takes 6% more processor time. Every later run was worse than every earlier one. We did not look for which fix costs that.
+The hot conversation differs by less than its runs do. The worst run of each commit had waited longest for the machine's processors.

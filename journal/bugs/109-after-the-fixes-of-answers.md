@@ -16,3 +16,5 @@
 **Tests.** Two cases in `NameExchangeTest`, which failed before, and the four `people_` scripts, which now pass.
 
 **Cost.** While someone searches, names are asked for more often in conversations with a domain that is away or runs an earlier release.
+
+109.7's wait for typing has since been [fixed](U38-small-faults.md). The posts themselves still fall behind.

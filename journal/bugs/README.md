@@ -490,6 +490,53 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 98.1 to 98.4 | [What the fix of 66.5 left or caused](98-after-the-fix-of-66.5.md) |
 | 99.1 to 99.6 | [What the fixes of the API left or caused](99-after-the-fixes-of-the-api.md) |
 | 100.1 and 100.2 | [What the fixes of memory caused](100-after-the-fixes-of-memory.md) |
+| 101.1 to 101.7 and 101.9 | [Blocks, heirs and disabled editors](101.1-blocks-and-heirs.md) |
+| 101.10 | [A restored follower called a saved write held](101.10-saved-write-was-called-held.md) |
+| 101.12 | [A dismissal that crossed a demotion was forbidden](101.12-dismissal-crossed-a-demotion.md) |
+| 101.8, 101.11 | [A mention was lost in a backlog, and a deleted one stayed](101.8-mentions-lost-and-kept.md) |
+| 102.1 to 102.7 | [Calls that waited, and smaller faults of access](102.1-calls-that-waited.md) |
+| 102.8 | [An open stream showed a blocked person's invitation](102.8-stream-went-past-a-removal.md) |
+| 103.1 to 103.5 | [One hung or failed disk held up the domain](103.1-one-hung-or-failed-disk.md) |
+| 103.7 | [A node that died in a split kept `shards/N.unfinished`](103.7-unfinished-fork-kept-its-space.md) |
+| 104.1 | [A restore never ended while its leader got the directory only from a sibling](104.1-restore-waited-for-its-own-fetch.md) |
+| 104.2 | [A split domain's quota left out what 0.4.0 had stored in other shards](104.2-quota-forgot-earlier-files.md) |
+| 104.3 | [`status` missed a backdating or an acknowledgement that a node lacked](104.3-status-missed-a-backdating.md) |
+| 104.4 | [`restore` on new machines did not name the added nodes that had the old data](104.4-old-data-on-added-nodes.md) |
+| 104.5 | [A key that replaced one in early use cut the domain off](104.5-key-after-a-late-renewal.md) |
+| 104.6 | [`backup --since` failed with over about 200 shards](104.6-changes-of-many-shards.md) |
+| 105 | [the web tester's leads in the editor](105-leads-in-the-editor.md) |
+| 105.1 | [in Firefox, End after a picture dropped all further typing](105.1-firefox-end-after-a-picture.md) |
+| 105.10 | [in Firefox, a composition broke after Ctrl+A, and jumped past a file](105.10-firefox-compositions.md) |
+| - | [Continuing in the app undid a held demotion](105.11-successor-undid-a-held-demotion.md) |
+| - | [A hook dropped a table's empty cells, and a checklist's ticks](105.12-hook-dropped-cells-and-ticks.md) |
+| - | [A hook ate operators and wildcards, and its links took in what followed them](105.2-hook-ate-operators.md) |
+| 105.3 | [commands copied in Firefox were pasted as one line](105.3-firefox-paste-joined-lines.md) |
+| 105.4 | [a moved address lost its line's end, its space and its tick](105.4-moved-address.md) |
+| 105.5 | [the italic rule ate wildcards and pointers](105.5-italic-rule-ate-wildcards.md) |
+| 105.6 | [undo during an upload deleted the words before it, and the file was published](105.6-undo-during-an-upload.md) |
+| - | [Text that was refused from another device read as "Saved"](105.7-another-devices-refusal-read-as-saved.md) |
+| - | [A first visit with a stale list cleared a mention that was never on the screen](105.8-first-visit-cleared-a-mention.md) |
+| - | [A mention far up a long message was marked read unseen](105.9-mention-in-a-long-message.md) |
+| 106.1 | [A restore did not read the data in `left-behind`](106.1-restore-skipped-left-behind-data.md) |
+| 106.2 | [With all old data lost, a blocked person's invitation from the outage is shown](106.2-blocked-invitation-without-old-data.md) |
+| 106.3 | [A departure that 0.4.0 saw refused was not tried again](106.3-departures-that-0.4.0-gave-up.md) |
+| 106.4 | [A restore of older backups that was given up ended hooks](106.4-abandoned-restore-of-older-backups.md) |
+| 107.1 | [A member got 404 while a restored block was being judged](107.1-denied-while-a-block-was-judged.md) |
+| 108.1 to 108.7 | [What the fixes of disks and memory left or caused](108-after-the-fixes-of-disks-and-memory.md) |
+| 109.1 to 109.8 | [What the fixes of searches, names and order left or caused](109-after-the-fixes-of-answers.md) |
+| 110.1 to 110.8 | [What the fixes of access left or caused](110-after-the-fixes-of-access.md) |
+| 111.5, 111.8 and 111.9 | [still open in the editor](111-open-in-the-editor.md) |
+| 111.1, 111.2 and 111.6 | [a paste in Firefox broke lines in the wrong places](111.1-firefox-paste-split-lines.md) |
+| 111.10 | [deleting a word took the anchor of its inline reply](111.10-word-deletion-took-an-anchor.md) |
+| 111.3 | [a hook cut addresses short](111.3-hook-cut-addresses-short.md) |
+| 111.4 | [a successor had someone who was removed in another tab](111.4-successor-missed-another-tabs-removal.md) |
+| 111.7 | [redo of a cancelled upload put the file in the wrong place](111.7-redo-misplaced-an-upload.md) |
+| 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
+| 99.3 | [After a second restore, a block let in invitations from the outage](99.3-second-restore-let-invitations-in.md) |
+| 99.4, 99.5 | [A search for people missed names without saying so](99.4-searches-missed-late-names.md) |
+| 99.6 | [Uploads at the same moment passed a split domain's quota](99.6-uploads-at-once-passed-a-quota.md) |
+| - | [The logs of many shards ended a small node](logs-of-many-shards.md) |
+| - | [A second reading of the tests that 0.5.0 changed](second-reading-of-changed-tests.md) |
 | R7 | [A crowd's searches starved](R7-a-crowds-searches-starved.md) |
 | U1 | [Added nodes went on as a second domain after a restore](U1-added-nodes-outlive-a-restore.md) |
 | U15 | [A split multiplied the quotas for files](U15-counts-at-each-shard.md) |

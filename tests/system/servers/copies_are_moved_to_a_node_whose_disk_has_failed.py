@@ -1,6 +1,7 @@
 """A node whose disk has failed, and which says so, is still chosen to take copies.
 
-Of five nodes, node 3 has no copy, and its syncs fail. Node 0 is drained, and node 4 could take over.
+Of five nodes, node 3 has no copy, and its syncs fail.
+Node 0 is drained, and node 4 could take over.
 --control: the disk works.
 """
 

@@ -32,9 +32,9 @@ def story(rig: Rig) -> str | None:
     until("Cat has it", lambda: beta.api("cat", "GET", path)[0] == 200)
     for number in range(8):
         beta.save("cat", "POST", "/conversations",
-                   {"name": f"reply{number}", "text": "an answer",
-                    "attributes": {"parent": f"{talk}#{message}"},
-                    "participants": [{"address": "bob@beta.test", "role": "editor"}]})
+                  {"name": f"reply{number}", "text": "an answer",
+                   "attributes": {"parent": f"{talk}#{message}"},
+                   "participants": [{"address": "bob@beta.test", "role": "editor"}]})
     for _ in range(39):
         link = {"link": f"http://127.0.0.1:{rig.base + 99}/{os.urandom(985).hex()}"}
         last = alpha.save("alice", "POST", f"{path}/messages",
