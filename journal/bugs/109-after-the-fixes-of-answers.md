@@ -17,4 +17,4 @@
 
 **Cost.** While someone searches, names are asked for more often in conversations with a domain that is away or runs an earlier release.
 
-109.7's wait for typing has since been [fixed](U38-small-faults.md). The posts themselves still fall behind.
+Letting edits of text alone pass the line mended `ColdCrowdTest`, but not 109.7: its key still waited 36 s.
