@@ -31,14 +31,15 @@ test("a conversation that the server closes for being one too many says so, and 
   const alice = await startConversation([BOB], (edits) => edits.post("Text"));
   await join(BOB, alice.id);
   const bob = await Person.arrive(BOB, "", { cuttable: true });
-  // A read mark changes the inbox, and then the page opens the conversation again by itself.
-  await bob.page.route("**/read", (route) => route.fulfill({ status: 204 }));
   await bob.page.locator(`a[href="#/${alice.id}"]`).click();
   await bob.sees("Text");
+  // Any news of the conversation would make the page open it again by itself.
+  const release = bob.holdIncoming();
   bob.hear({ case: "closed", value: { conversation: alice.id, cause: Closed_Cause.TOO_MANY } });
   await bob.reads("Your server has closed this conversation");
   await bob.button("Open again").click();
   await bob.button("Open again").waitFor({ state: "detached" });
+  release();
   alice.edit((edits) => edits.post("More"));
   await bob.sees("Text", "More");
 });
