@@ -10,11 +10,9 @@
 | 109.4 | `people_misses_a_newcomer_of_an_old_peer` | The same: 0.4.0 counts as a domain that cannot tell. | The same. |
 | 109.5 | `people_misses_a_name_while_a_third_host_is_down` | `Contacts` asked only in a person's latest conversation. | If its host cannot tell, it asks in the latest of another host. |
 | 109.6 | `people_stays_partial_beside_an_old_peer` | Since [99.4](99.4-searches-missed-late-names.md), each inquiry forgot that the last had given up on a silent peer. | A peer that has never answered stays given up until it does. |
-| 109.7 | `steady_posts_hold_up_the_accounts_typing` | `Submitter` sends one first delta for each round trip, and editors stand in the same line. | Not part of this change. |
+| 109.7 | `steady_posts_hold_up_the_accounts_typing` | `Submitter` sends one first delta for each round trip, and editors stand in the same line. | [Its own file](109.7-held-writes-fell-behind.md) |
 | 109.8 | `held_writes_swap_before_an_upgrade_is_finished` | Below format 5, the order in which writes were held is not stored. | None was tried. |
 
 **Tests.** Two cases in `NameExchangeTest`, which failed before, and the four `people_` scripts, which now pass.
 
 **Cost.** While someone searches, names are asked for more often in conversations with a domain that is away or runs an earlier release.
-
-Letting edits of text alone pass the line mended `ColdCrowdTest`, but not 109.7: its key still waited 36 s.

@@ -10,7 +10,7 @@ The test is `WebSocketTest.aClientThatIsStillSendingIsNotReset`.
 **Two held writes swapped.** Each write is a writer of its own, and a host keeps only each writer's order. A write over 4 KiB is paced, so a later small one overtook it, and a restart read the outbox in the order of writers' ids.
 Now a writer's first delta leaves only once those of its author's earlier writers in that conversation are answered (`Submitter`). From format 5 the outbox stores the log index of each. `HeldOrderTest` failed in all four cases before.
 
-It costs a round trip for each write: an earlier trial took 20 s for 200 held posts over a link of 50 ms. At first a new editor's first keystroke waited too, which failed `ColdCrowdTest`. Plain typing now goes at once. Having each write name the one that it follows would be faster, but hosts of earlier releases would ignore that.
+At first it cost a round trip for each write ([109.7](109.7-held-writes-fell-behind.md)): an earlier trial took 20 s for 200 held posts over a link of 50 ms. At first a new editor's first keystroke waited too, which failed `ColdCrowdTest`. Plain typing now goes at once.
 A stopped copy hears no answers, so there the next write leaves after some seconds. Deltas that return to the outbox, because the host's entries for them were false, have lost their place.
 
 ## No fault

@@ -4,8 +4,6 @@ The link takes 50 ms each way. A program of Bob's posts 20 times a second for 30
 Bob then types one key in a new editor. The host should have it within seconds.
 
 --control: the program posts 4 times a second. --old: beta runs 0.4.0.
-
-Tags: known issue
 """
 
 import sys

@@ -1,21 +1,26 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Op;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
+import org.lattice.relay.fault.Impairment;
+import org.lattice.relay.fault.LinkDelays;
 
 /** What an account writes after being told that an earlier write is held comes after that. */
 class HeldOrderTest extends CallStory {
   private static final int WRITES = 8;
+  private static final int STEADY = 100;
 
   @Test
   void aSmallWriteDoesNotOvertakeALargeOne() {
@@ -62,24 +67,79 @@ class HeldOrderTest extends CallStory {
     assertSavedInOrder();
   }
 
+  @Test
+  void steadyWritesDoNotWaitARoundTripEach() {
+    setRelay(200, 1);
+    holdWrites(STEADY, _ -> "Resolved.");
+
+    federation.await("all are saved", ofSeconds(5), () -> alice.version() > STEADY);
+    assertSavedInOrder(STEADY, _ -> "Resolved.");
+  }
+
+  @Test
+  void theOrderOutlastsLossAndTheHostsNewLeader() {
+    federation.linkDown(A);
+    IntFunction<String> texts = n -> n % 23 == 0 ? "Firing. ".repeat(1000) : "Resolved.";
+    holdWrites(STEADY, texts);
+    var delays = LinkDelays.of(List.of(A, B), (_, _) -> 50);
+    var lossy =
+        new Impairment(
+            delays, 20, new Impairment.Loss(0.2, 0), 0.1, new Impairment.Reorder(0.3, 80), 10);
+    federation.changeRelays(faults -> faults.impair(lossy));
+    federation.heal(A);
+    federation.await("some are saved", ofSeconds(60), () -> alice.version() > 10);
+    federation.domain(A).leader().kill();
+
+    assertSavedInOrder(STEADY, texts);
+  }
+
+  @Test
+  void aRefusalAmongThoseOnTheirWayHoldsUpNoOther() {
+    setRelay(200, 1);
+    var before = post(BOB, "before", "Firing.");
+    federation.runFor(ofMillis(50));
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(ALICE)));
+    var refused = write(BOB, "removal").apply(PAD, removal);
+    federation.runFor(ofMillis(50));
+    holdWrites(WRITES, _ -> "Resolved.");
+
+    assertThat(await(before)).isInstanceOf(Outcome.Saved.class);
+    assertThat(answer(refused)).isEqualTo("forbidden");
+    federation.await("all are saved", ofSeconds(1), () -> alice.version() == WRITES + 2);
+    assertSavedInOrder(WRITES, _ -> "Resolved.");
+  }
+
   private void holdWrites() {
+    holdWrites(WRITES, HeldOrderTest::largeAndSmall);
+  }
+
+  private void holdWrites(int count, IntFunction<String> texts) {
     String token = federation.account(BOB).token();
-    for (int n = 0; n < WRITES; n++) {
+    for (int n = 0; n < count; n++) {
       SimulatedNode node = nodeOf(BOB);
       var caller = new Write.Caller(BOB, token, "key " + n, 0);
-      assertThat(await(post(new Write(node.domain(), node.process(), caller), n)))
+      assertThat(await(post(new Write(node.domain(), node.process(), caller), texts.apply(n))))
           .isInstanceOf(Outcome.Held.class);
     }
   }
 
   private void assertSavedInOrder() {
+    assertSavedInOrder(WRITES, HeldOrderTest::largeAndSmall);
+  }
+
+  private void assertSavedInOrder(int count, IntFunction<String> texts) {
     assertThat(
-            IntStream.range(0, WRITES)
-                .mapToObj(n -> ((Outcome.Saved) await(post(write(BOB, "key " + n), n))).version()))
+            IntStream.range(0, count)
+                .mapToObj(n -> await(post(write(BOB, "key " + n), texts.apply(n))))
+                .map(outcome -> ((Outcome.Saved) outcome).version()))
         .isSorted();
   }
 
-  private static CompletableFuture<Outcome> post(Write write, int n) {
-    return write.apply(PAD, message(write, 0, n % 2 == 0 ? "Firing. ".repeat(1000) : "Resolved."));
+  private static String largeAndSmall(int n) {
+    return n % 2 == 0 ? "Firing. ".repeat(1000) : "Resolved.";
+  }
+
+  private static CompletableFuture<Outcome> post(Write write, String text) {
+    return write.apply(PAD, message(write, 0, text));
   }
 }

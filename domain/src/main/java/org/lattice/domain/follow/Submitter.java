@@ -2,15 +2,16 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
@@ -44,8 +45,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
  *
- * <p>A host keeps only each writer's order, and each write of a program is a writer. So an author's
- * first deltas in one conversation go one at a time, in the order in which they came.
+ * <p>Each write of a program is a writer, so an author's first deltas in one conversation stand in
+ * a line. Each names the one before it, which the host then saves first. If the host cannot do
+ * that, or the delta is large, it waits here until those before it are answered.
  *
  * <p>A departure waits for what its author's other writers hold, or the host would refuse that.
  */
@@ -55,6 +57,7 @@ public final class Submitter {
   private static final int LIVE_RUN = 16;
   private static final int SLICE_DELTAS = 64;
   private static final int WINDOW_DELTAS = 2048;
+  private static final int WINDOW_WRITERS = 64;
   private static final int MOST_REFUSAL_BYTES = 4 << 10;
   private static final long PATIENCE_NANOS = 2 * SECOND;
   private static final long LONGEST_PATIENCE_NANOS = 10 * SECOND;
@@ -75,6 +78,9 @@ public final class Submitter {
   private final Alarm retry;
   private final Stage waits;
   private @Nullable Batch live;
+
+  /** Whether the host obeys {@code follows} on this connection. */
+  private boolean hostKeepsOrder;
 
   /** Of the live batches that wait for their signature. */
   private int unsignedBytes;
@@ -101,6 +107,10 @@ public final class Submitter {
     boolean refusalLogged;
     boolean inLine;
     boolean waitsItsTurn;
+    boolean beginsSmall;
+
+    /** The one that its first delta named when it was last sent. */
+    @Nullable Key follows;
 
     /** It has sent a delta that is too large to go live. */
     boolean large;
@@ -119,7 +129,14 @@ public final class Submitter {
 
     void add(Progress writer, Delta delta) {
       String conversation = writer.key.conversation();
-      submission.addDeltasBuilder().setConversation(conversation).setDelta(delta.bytes());
+      var sent =
+          submission.addDeltasBuilder().setConversation(conversation).setDelta(delta.bytes());
+      if (delta.number() == 1 && hostKeepsOrder) {
+        writer.follows = Streams.findLast(before(writer)).map(other -> other.key).orElse(null);
+        if (writer.follows != null) {
+          sent.setFollows(writer.follows.writer().id());
+        }
+      }
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
@@ -204,7 +221,7 @@ public final class Submitter {
         continue;
       }
       long number = delta.number();
-      leaveLine(writer);
+      leaveLine(writer, true);
       long last = copy.outbox().lastNumber(delta.writer());
       writer.sent = Math.max(writer.sent, number);
       writer.attempts = 0;
@@ -229,7 +246,7 @@ public final class Submitter {
   public void dropped(ConversationCopy copy, WriterId id) {
     Progress writer = writers.get(new Key(copy.id(), id));
     if (writer != null && copy.outbox().find(id, 1) == null) {
-      leaveLine(writer);
+      leaveLine(writer, false);
     }
   }
 
@@ -267,12 +284,17 @@ public final class Submitter {
 
   /** Sends everything again. */
   public void connected() {
+    hostKeepsOrder = false;
     backlog.clear();
     awaitingCredit.clear();
     for (Progress writer : List.copyOf(writers.values())) {
       writer.attempts = 0;
       startAgain(writer);
     }
+  }
+
+  public void hostKeepsOrder() {
+    hostKeepsOrder = true;
   }
 
   public void granted() {
@@ -341,20 +363,25 @@ public final class Submitter {
     if (delta != null && delta.number() == 1 && !isDeparture(delta)) {
       writer.inLine = true;
       writer.waitsItsTurn = !isTyping(delta);
+      writer.beginsSmall = delta.bytes().size() <= LIVE_RUN_BYTES;
       lines.put(writer.key.line(), writer);
     }
   }
 
-  private void leaveLine(Progress writer) {
+  private void leaveLine(Progress writer, boolean saved) {
     if (!writer.inLine) {
       return;
     }
     writer.inLine = false;
     lines.remove(writer.key.line(), writer);
-    Progress next = Iterables.getFirst(lines.get(writer.key.line()), null);
-    if (next != null && next.sent == 0) {
-      next.waitingSinceNanos = term.loop().nanos();
-      send(next);
+    for (Progress next : lines.get(writer.key.line()).stream().limit(window()).toList()) {
+      if (!saved && writer.key.equals(next.follows)) {
+        next.sent = 0;
+      }
+      if (next.sent == 0) {
+        next.waitingSinceNanos = term.loop().nanos();
+        send(next);
+      }
     }
   }
 
@@ -372,11 +399,29 @@ public final class Submitter {
   }
 
   private boolean waitsInLine(Progress writer) {
-    return writer.inLine
-        && writer.waitsItsTurn
-        && lines.get(writer.key.line()).stream()
-            .takeWhile(other -> !other.equals(writer))
-            .anyMatch(other -> !hasHadItsTurn(other.key.conversation(), other.key.writer()));
+    List<Progress> open =
+        before(writer)
+            .filter(
+                other ->
+                    other.attempts == 0
+                        || !hasHadItsTurn(other.key.conversation(), other.key.writer()))
+            .limit(window())
+            .toList();
+    // Typing names nobody, so to follow it says nothing of those before it.
+    return open.size() >= (writer.beginsSmall ? window() : 1)
+        || open.stream().skip(1).anyMatch(other -> !other.waitsItsTurn);
+  }
+
+  /** Those in the writer's line that must be saved before it. */
+  private Stream<Progress> before(Progress writer) {
+    return writer.inLine && writer.waitsItsTurn
+        ? lines.get(writer.key.line()).stream().takeWhile(other -> !other.equals(writer))
+        : Stream.empty();
+  }
+
+  /** How many of a line may be on their way. */
+  private int window() {
+    return hostKeepsOrder ? WINDOW_WRITERS : 1;
   }
 
   /** If so, the writer tries again when something of its conversation is answered. */
@@ -477,7 +522,7 @@ public final class Submitter {
   private void startAgain(Progress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
       writers.remove(writer.key, writer);
-      leaveLine(writer);
+      leaveLine(writer, false);
       return;
     }
     writer.sent = 0;

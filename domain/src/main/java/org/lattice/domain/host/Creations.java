@@ -35,7 +35,7 @@ final class Creations {
     WriterId writer = delta.writer();
     if (copy.version() == 0) {
       if (writer.equals(underWay.getOrDefault(copy.id(), writer))) {
-        Intake.WriterQueue queue = intake.offer(copy, delta, null, false);
+        Intake.WriterQueue queue = intake.offer(copy, delta);
         if (queue != null && queue.received() > 0) {
           underWay.put(copy.id(), writer);
         }
@@ -47,7 +47,7 @@ final class Creations {
     }
     // A stranger is refused here too: the log could make them a participant on the way.
     if (ledger.documents().of(copy).lastNumber(writer) > 0) {
-      intake.offer(copy, delta, null, false); // A repeat gets its first answer.
+      intake.offer(copy, delta); // A repeat gets its first answer.
     } else if (intake.isOpen(copy)) {
       var refusal = Refusals.refusal(copy, delta, EXISTS, copy.id() + " exists already.");
       rounds.add(Command.newBuilder().setConversation(copy.id()).setRefusal(refusal).build());

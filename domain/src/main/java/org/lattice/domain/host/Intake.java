@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Entry;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
@@ -34,6 +36,7 @@ import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.meter.Stage;
+import org.lattice.protocol.Segment;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -97,6 +100,9 @@ final class Intake implements Rounds.Source {
               queue -> pasteTurns.getOrDefault(queue.writer.author(), 0L))
           .thenComparingLong(queue -> queue.progressNanos);
 
+  /** The queues that wait for another writer's first delta to be saved, by that writer. */
+  private final Map<Key, WriterQueue> behind = new HashMap<>();
+
   /** The conversations with deltas in the round that is being made. */
   private final Set<String> inRound = new LinkedHashSet<>();
 
@@ -135,6 +141,9 @@ final class Intake implements Rounds.Source {
     private long proposed;
     private long received;
     private long progressNanos;
+
+    /** Its key in {@link #behind}. */
+    private @Nullable Key follows;
 
     /** When it went to the back of its domain's line. */
     private long linedUpNanos;
@@ -202,9 +211,18 @@ final class Intake implements Rounds.Source {
     return takesEdits.getAsBoolean() || Epochs.isNewSinceRestore(term.ledger(), copy.id());
   }
 
-  /** Returns the writer's queue, or null if the delta must wait for now. */
+  /** A delta of this domain's. Returns its writer's queue, or null if it must wait for now. */
+  @Nullable WriterQueue offer(ConversationCopy copy, Delta delta) {
+    return offer(copy, delta, null, false, null);
+  }
+
+  /** A first delta waits until that of the writer that it {@code follows} is saved. */
   @Nullable WriterQueue offer(
-      ConversationCopy copy, Delta delta, @Nullable Proof proof, boolean backlog) {
+      ConversationCopy copy,
+      Delta delta,
+      @Nullable Proof proof,
+      boolean backlog,
+      @Nullable WriterId follows) {
     // A document that does not load here would end every node that applied the delta.
     boolean now =
         isOpen(copy)
@@ -249,12 +267,45 @@ final class Intake implements Rounds.Source {
         queue.earned = Math.min(LIVE_DELTAS, queue.earned + 2);
       }
     }
+    queue.weight = document.weight() < Loads.LARGE_BYTES ? 0 : document.weight();
+    queue.federated = copy.members().count() > 1;
+    if (number == 1) {
+      stopFollowing(queue);
+      if (follows != null && queue.received == 0 && document.lastNumber(follows) == 0) {
+        queue.follows = new Key(copy.id(), follows);
+        behind.put(queue.follows, queue);
+      }
+    }
+    if (queue.follows == null) {
+      lineUp(queue);
+    }
+    return queue;
+  }
+
+  void appended(ConversationCopy copy, Segment segment) {
+    if (!behind.isEmpty() && copy.hosted()) {
+      for (Entry entry : segment.entries()) {
+        WriterQueue queue = behind.get(new Key(copy.id(), entry.delta().writer()));
+        if (queue != null) {
+          stopFollowing(queue);
+          lineUp(queue);
+        }
+      }
+    }
+  }
+
+  private void stopFollowing(WriterQueue queue) {
+    if (queue.follows != null) {
+      behind.remove(queue.follows, queue);
+      queue.follows = null;
+    }
+  }
+
+  private void lineUp(WriterQueue queue) {
     while (queue.waiting.containsKey(queue.received + 1)) {
       queue.received++;
     }
     if (queue.received > queue.proposed) {
-      queue.weight = document.weight() < Loads.LARGE_BYTES ? 0 : document.weight();
-      queue.federated = copy.members().count() > 1;
       if (queue.sender.ready.add(queue)) {
         queue.linedUpNanos = term.loop().nanos();
       }
@@ -263,7 +314,6 @@ final class Intake implements Rounds.Source {
         term.rounds().request();
       }
     }
-    return queue;
   }
 
   private void loadAsEveryNodeMust(ConversationCopy copy) {
@@ -291,6 +341,7 @@ final class Intake implements Rounds.Source {
     if (queue == null) {
       return;
     }
+    stopFollowing(queue);
     while (!queue.waiting.isEmpty()) {
       Order order = drop(queue);
       if (!order.hasProof()) {
@@ -475,6 +526,7 @@ final class Intake implements Rounds.Source {
   }
 
   private void empty(WriterQueue queue) {
+    stopFollowing(queue);
     while (!queue.waiting.isEmpty()) {
       drop(queue);
     }

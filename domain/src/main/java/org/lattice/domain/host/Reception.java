@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
@@ -23,6 +24,7 @@ import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
+import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
 import org.lattice.trust.Signer;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -31,6 +33,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * senders about refusals. The acknowledgement itself is the pushed entry.
  */
 public final class Reception implements Ledger.Listener {
+  /** From this format on, every node that may lead obeys a submitted delta's {@code follows}. */
+  public static final int FORMAT_THAT_KEEPS_ORDER = 5;
 
   private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;
@@ -66,7 +70,7 @@ public final class Reception implements Ledger.Listener {
     } else if (delta.creates()) {
       var _ = term.loop().attempt(() -> creations.submit(copy, delta)); // Or it comes again.
     } else {
-      intake.offer(copy, delta, null, false);
+      intake.offer(copy, delta);
     }
   }
 
@@ -106,7 +110,10 @@ public final class Reception implements Ledger.Listener {
         continue;
       }
       boolean backlog = i + 1 < count && deltas.get(i + 1).writer().equals(delta.writer());
-      intake.offer(copy, delta, proofs.get(i), backlog);
+      SubmittedDelta sent = submission.getDeltas(i);
+      WriterId follows =
+          sent.hasFollows() ? new WriterId(delta.writer().author(), sent.getFollows()) : null;
+      intake.offer(copy, delta, proofs.get(i), backlog, follows);
     }
   }
 
@@ -115,6 +122,7 @@ public final class Reception implements Ledger.Listener {
     if (segment.after() == 0) {
       creations.created(copy);
     }
+    intake.appended(copy, segment);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
+import org.lattice.domain.host.Reception;
 import org.lattice.domain.inner.Arrivals;
 import org.lattice.domain.inner.Junction;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -207,6 +208,9 @@ final class Peers implements Outside, Links.Handler {
     }
     host.subscription().connected();
     host.submitter().connected();
+    if (ledger.format() >= Reception.FORMAT_THAT_KEEPS_ORDER) {
+      link.out().setKeepsOrder(true);
+    }
     host.checkKey();
     recovery.connected(link);
   }
@@ -305,6 +309,9 @@ final class Peers implements Outside, Links.Handler {
     host.subscription().receive(packet);
     if (packet.getRenewedHeadsCount() > 0) {
       host.heads().receive(packet.getRenewedHeadsList());
+    }
+    if (packet.getKeepsOrder()) {
+      host.submitter().hostKeepsOrder();
     }
     for (Refusal refusal : packet.getRefusalsList()) {
       if (!host.submitter().refused(refusal)) {
