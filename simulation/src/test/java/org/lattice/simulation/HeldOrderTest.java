@@ -10,7 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
@@ -107,6 +109,68 @@ class HeldOrderTest extends CallStory {
     assertThat(answer(refused)).isEqualTo("forbidden");
     federation.await("all are saved", ofSeconds(1), () -> alice.version() == WRITES + 2);
     assertSavedInOrder(WRITES, _ -> "Resolved.");
+  }
+
+  @Test
+  void anEditDoesNotOvertakeAnInvitation() {
+    federation.linkDown(A);
+    holdWrites();
+    var invited = write(BOB, "invitation").apply(PAD, invitation("cat@a.test"));
+    federation.runFor(ofSeconds(1));
+    var edited = write(BOB, "edit").apply(PAD, insertAt(1, 0));
+    federation.runFor(ofSeconds(1));
+    federation.heal(A);
+
+    assertThat(version(edited)).isGreaterThan(version(invited));
+  }
+
+  @Test
+  void typingDoesNotOvertakeAnInvitation() {
+    OpenConversation bob = typist();
+    federation.linkDown(A);
+    holdWrites();
+    var invited = write(BOB, "invitation").apply(PAD, invitation("cat@a.test"));
+    federation.runFor(ofSeconds(1));
+    User.type(bob, "k");
+    federation.runFor(ofSeconds(1));
+    federation.heal(A);
+
+    long version = version(invited);
+    federation.runFor(ofSeconds(5));
+    assertThat(alice.version()).isEqualTo(version + 1);
+  }
+
+  @Test
+  void steadyInvitationsDoNotHoldUpTyping() {
+    OpenConversation bob = typist();
+    setRelay(200, 1);
+    for (int n = 0; n < 40; n++) {
+      var _ = write(BOB, "invitation " + n).apply(PAD, invitation("cat" + n + "@a.test"));
+      federation.runFor(ofMillis(100));
+      if (n == 5) {
+        User.type(bob, "k");
+      }
+    }
+
+    assertThat(User.text(alice)).isEqualTo(">kk");
+  }
+
+  /** An editor of Bob's whose first delta is saved. */
+  private OpenConversation typist() {
+    OpenConversation bob = federation.user(BOB).open(PAD);
+    federation.runFor(ofSeconds(1));
+    User.type(bob, "k");
+    federation.runFor(ofSeconds(2));
+    return bob;
+  }
+
+  private long version(CompletableFuture<Outcome> write) {
+    return ((Outcome.Saved) await(write)).version();
+  }
+
+  private Change invitation(String address) {
+    federation.enrol(address);
+    return new Change.Plain(List.of(new Op.SetParticipant(address, Role.EDITOR)));
   }
 
   private void holdWrites() {

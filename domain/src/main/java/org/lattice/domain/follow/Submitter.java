@@ -2,21 +2,17 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
-import org.lattice.document.Step;
 import org.lattice.document.WriterId;
+import org.lattice.domain.follow.WriterProgress.Key;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Outbox;
@@ -45,11 +41,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
  *
- * <p>Each write of a program is a writer, so an author's first deltas in one conversation stand in
- * a line. Each names the one before it, which the host then saves first. If the host cannot do
- * that, or the delta is large, it waits here until those before it are answered.
- *
- * <p>A departure waits for what its author's other writers hold, or the host would refuse that.
+ * <p>{@link Lines} keeps the order of an author's writers. A departure waits for what its author's
+ * other writers hold, or the host would refuse that.
  */
 public final class Submitter {
   private static final int LIVE_PACKET_BYTES = 12 << 10;
@@ -57,7 +50,6 @@ public final class Submitter {
   private static final int LIVE_RUN = 16;
   private static final int SLICE_DELTAS = 64;
   private static final int WINDOW_DELTAS = 2048;
-  private static final int WINDOW_WRITERS = 64;
   private static final int MOST_REFUSAL_BYTES = 4 << 10;
   private static final long PATIENCE_NANOS = 2 * SECOND;
   private static final long LONGEST_PATIENCE_NANOS = 10 * SECOND;
@@ -66,60 +58,22 @@ public final class Submitter {
   private final SignerGate signerGate;
   private final Signing signing;
   private final Link link;
-  private final Map<Key, Progress> writers = new LinkedHashMap<>();
+  private final Map<Key, WriterProgress> writers = new LinkedHashMap<>();
+  private final Lines lines =
+      new Lines(this::hasHadItsTurn, writer -> outbox(writer).lastNumber(writer.key.writer()));
+  private final LinkedHashSet<WriterProgress> awaitingCredit = new LinkedHashSet<>();
+  private final LinkedHashSet<WriterProgress> backlog = new LinkedHashSet<>();
 
-  /** The writers whose first delta is unanswered, oldest first. Departures have their own rule. */
-  private final SetMultimap<Line, Progress> lines = LinkedHashMultimap.create();
+  /** They try again when something of their conversation is answered. */
+  private final LinkedHashSet<WriterProgress> awaitingOthers = new LinkedHashSet<>();
 
-  private final LinkedHashSet<Progress> awaitingCredit = new LinkedHashSet<>();
-  private final LinkedHashSet<Progress> backlog = new LinkedHashSet<>();
-  private final LinkedHashSet<Progress> departing = new LinkedHashSet<>();
   private final PacedSender.Source backlogSource = this::sendSlice;
   private final Alarm retry;
   private final Stage waits;
   private @Nullable Batch live;
 
-  /** Whether the host obeys {@code follows} on this connection. */
-  private boolean hostKeepsOrder;
-
   /** Of the live batches that wait for their signature. */
   private int unsignedBytes;
-
-  private record Key(String conversation, WriterId writer) {
-    Line line() {
-      return new Line(conversation, writer.author());
-    }
-  }
-
-  private record Line(String conversation, String author) {}
-
-  /** How far one writer's deltas have got. The deltas themselves are in the outbox. */
-  private static final class Progress {
-    final Key key;
-    long sent;
-    long mostSent;
-
-    /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
-    long hurriedFirst;
-
-    long waitingSinceNanos;
-    int attempts;
-    boolean refusalLogged;
-    boolean inLine;
-    boolean waitsItsTurn;
-    boolean beginsSmall;
-
-    /** The one that its first delta named when it was last sent. */
-    @Nullable Key follows;
-
-    /** It has sent a delta that is too large to go live. */
-    boolean large;
-
-    Progress(Key key, long now) {
-      this.key = key;
-      this.waitingSinceNanos = now;
-    }
-  }
 
   /** Deltas that will share a signature. */
   private final class Batch implements Signing.Batch {
@@ -127,15 +81,13 @@ public final class Submitter {
     final List<ByteString> leaves = new ArrayList<>();
     int bytes;
 
-    void add(Progress writer, Delta delta) {
+    void add(WriterProgress writer, Delta delta) {
       String conversation = writer.key.conversation();
       var sent =
           submission.addDeltasBuilder().setConversation(conversation).setDelta(delta.bytes());
-      if (delta.number() == 1 && hostKeepsOrder) {
-        writer.follows = Streams.findLast(before(writer)).map(other -> other.key).orElse(null);
-        if (writer.follows != null) {
-          sent.setFollows(writer.follows.writer().id());
-        }
+      WriterId follows = delta.number() == 1 ? lines.name(writer) : null;
+      if (follows != null) {
+        sent.setFollows(follows.id());
       }
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
@@ -181,7 +133,7 @@ public final class Submitter {
 
   /** A delta that is about to enter the outbox. */
   public void hurry(ConversationCopy copy, Delta delta) {
-    Progress writer = progress(copy.id(), delta.writer());
+    WriterProgress writer = progress(copy.id(), delta.writer());
     waits.begin(delta.writer().id() + delta.number());
     lineUp(writer, delta);
     boolean next =
@@ -201,7 +153,7 @@ public final class Submitter {
   }
 
   public void held(ConversationCopy copy, WriterId id) {
-    Progress writer = progress(copy.id(), id);
+    WriterProgress writer = progress(copy.id(), id);
     lineUp(writer, copy.outbox().find(id, 1));
     long last = copy.outbox().lastNumber(id);
     if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
@@ -216,7 +168,7 @@ public final class Submitter {
 
   public void answered(ConversationCopy copy, List<Delta> deltas) {
     for (Delta delta : deltas) {
-      Progress writer = writers.get(new Key(copy.id(), delta.writer()));
+      WriterProgress writer = writers.get(new Key(copy.id(), delta.writer()));
       if (writer == null) {
         continue;
       }
@@ -232,10 +184,14 @@ public final class Submitter {
         send(writer);
       }
     }
-    if (!departing.isEmpty()) {
-      for (Progress writer : List.copyOf(departing)) {
-        if (writer.key.conversation().equals(copy.id())) {
-          departing.remove(writer);
+    wakeOthers(copy.id());
+  }
+
+  private void wakeOthers(String conversation) {
+    if (!awaitingOthers.isEmpty()) {
+      for (WriterProgress writer : List.copyOf(awaitingOthers)) {
+        if (writer.key.conversation().equals(conversation)) {
+          awaitingOthers.remove(writer);
           send(writer);
         }
       }
@@ -244,15 +200,17 @@ public final class Submitter {
 
   /** A refusal has been applied to the outbox. */
   public void dropped(ConversationCopy copy, WriterId id) {
-    Progress writer = writers.get(new Key(copy.id(), id));
+    WriterProgress writer = writers.get(new Key(copy.id(), id));
     if (writer != null && copy.outbox().find(id, 1) == null) {
       leaveLine(writer, false);
+      wakeOthers(copy.id());
     }
   }
 
   /** Returns false if the refusal cannot be believed, so that the rest need not be checked. */
   public boolean refused(Refusal refusal) {
-    Progress writer = writers.get(new Key(refusal.getConversation(), Refusals.writer(refusal)));
+    WriterProgress writer =
+        writers.get(new Key(refusal.getConversation(), Refusals.writer(refusal)));
     if (writer == null || writer.refusalLogged) {
       return true;
     }
@@ -284,17 +242,17 @@ public final class Submitter {
 
   /** Sends everything again. */
   public void connected() {
-    hostKeepsOrder = false;
+    lines.hostKeepsOrder(false);
     backlog.clear();
     awaitingCredit.clear();
-    for (Progress writer : List.copyOf(writers.values())) {
+    for (WriterProgress writer : List.copyOf(writers.values())) {
       writer.attempts = 0;
       startAgain(writer);
     }
   }
 
   public void hostKeepsOrder() {
-    hostKeepsOrder = true;
+    lines.hostKeepsOrder(true);
   }
 
   public void granted() {
@@ -313,14 +271,14 @@ public final class Submitter {
     return link.hasRoom(Traffic.LIVE, unsignedBytes);
   }
 
-  private Progress progress(String conversation, WriterId writer) {
+  private WriterProgress progress(String conversation, WriterId writer) {
     retry.roughlyWithin(PATIENCE_NANOS);
     return writers.computeIfAbsent(
-        new Key(conversation, writer), key -> new Progress(key, term.loop().nanos()));
+        new Key(conversation, writer), key -> new WriterProgress(key, term.loop().nanos()));
   }
 
   /** Sends the outbox's deltas after the last one sent. */
-  private void send(Progress writer) {
+  private void send(WriterProgress writer) {
     if (!link.isConnected()) {
       link.wantConnection();
       return;
@@ -343,7 +301,7 @@ public final class Submitter {
     }
   }
 
-  private List<Delta> unsent(Progress writer, int limit) {
+  private List<Delta> unsent(WriterProgress writer, int limit) {
     Outbox outbox = outbox(writer);
     WriterId id = writer.key.writer();
     // A host that has not answered may only be slow, so it is first sent just a few again.
@@ -359,73 +317,32 @@ public final class Submitter {
     return unsent;
   }
 
-  private void lineUp(Progress writer, @Nullable Delta delta) {
+  private void lineUp(WriterProgress writer, @Nullable Delta delta) {
     if (delta != null && delta.number() == 1 && !isDeparture(delta)) {
-      writer.inLine = true;
-      writer.waitsItsTurn = !isTyping(delta);
-      writer.beginsSmall = delta.bytes().size() <= LIVE_RUN_BYTES;
-      lines.put(writer.key.line(), writer);
+      lines.join(writer, delta, delta.bytes().size() <= LIVE_RUN_BYTES);
     }
   }
 
-  private void leaveLine(Progress writer, boolean saved) {
-    if (!writer.inLine) {
-      return;
-    }
-    writer.inLine = false;
-    lines.remove(writer.key.line(), writer);
-    for (Progress next : lines.get(writer.key.line()).stream().limit(window()).toList()) {
-      if (!saved && writer.key.equals(next.follows)) {
-        next.sent = 0;
-      }
-      if (next.sent == 0) {
-        next.waitingSinceNanos = term.loop().nanos();
-        send(next);
-      }
+  private void leaveLine(WriterProgress writer, boolean saved) {
+    for (WriterProgress next : lines.leave(writer, saved)) {
+      next.sent = 0;
+      next.waitingSinceNanos = term.loop().nanos();
+      send(next);
     }
   }
 
-  private boolean mustWait(Progress writer, Delta delta) {
-    return waitsInLine(writer) || waitsToDepart(writer, delta);
+  private boolean mustWait(WriterProgress writer, Delta delta) {
+    if (lines.waitsInLine(writer)) {
+      return true;
+    }
+    if (lines.waitsForChange(writer, delta.number()) || waitsToDepart(writer, delta)) {
+      awaitingOthers.add(writer);
+      return true;
+    }
+    return false;
   }
 
-  /** It merges in any order, so a second editor's first keystroke need not wait. */
-  private static boolean isTyping(Delta delta) {
-    return delta.ops().stream()
-        .allMatch(
-            op ->
-                op instanceof Op.Edit edit
-                    && edit.steps().stream().noneMatch(Step.Format.class::isInstance));
-  }
-
-  private boolean waitsInLine(Progress writer) {
-    List<Progress> open =
-        before(writer)
-            .filter(
-                other ->
-                    other.attempts == 0
-                        || !hasHadItsTurn(other.key.conversation(), other.key.writer()))
-            .limit(window())
-            .toList();
-    // Typing names nobody, so to follow it says nothing of those before it.
-    return open.size() >= (writer.beginsSmall ? window() : 1)
-        || open.stream().skip(1).anyMatch(other -> !other.waitsItsTurn);
-  }
-
-  /** Those in the writer's line that must be saved before it. */
-  private Stream<Progress> before(Progress writer) {
-    return writer.inLine && writer.waitsItsTurn
-        ? lines.get(writer.key.line()).stream().takeWhile(other -> !other.equals(writer))
-        : Stream.empty();
-  }
-
-  /** How many of a line may be on their way. */
-  private int window() {
-    return hostKeepsOrder ? WINDOW_WRITERS : 1;
-  }
-
-  /** If so, the writer tries again when something of its conversation is answered. */
-  private boolean waitsToDepart(Progress writer, Delta delta) {
+  private boolean waitsToDepart(WriterProgress writer, Delta delta) {
     if (!isDeparture(delta)) {
       return false;
     }
@@ -435,8 +352,7 @@ public final class Submitter {
       if (other.author().equals(delta.writer().author())
           && !other.equals(delta.writer())
           && !isDeparture(outbox.after(other, 0).iterator().next())
-          && !hasHadItsTurn(writer.key.conversation(), other)) {
-        departing.add(writer);
+          && !hasHadItsTurn(writers.get(new Key(writer.key.conversation(), other)))) {
         return true;
       }
     }
@@ -444,13 +360,11 @@ public final class Submitter {
   }
 
   /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
-  private boolean hasHadItsTurn(String conversation, WriterId id) {
-    ConversationCopy copy = term.ledger().conversation(conversation);
-    Progress writer = writers.get(new Key(conversation, id));
-    return copy.stop() != null
-        && writer != null
+  private boolean hasHadItsTurn(@Nullable WriterProgress writer) {
+    return writer != null
         && writer.attempts > 0
-        && writer.mostSent >= copy.outbox().lastNumber(id);
+        && term.ledger().conversation(writer.key.conversation()).stop() != null
+        && writer.mostSent >= outbox(writer).lastNumber(writer.key.writer());
   }
 
   private static boolean isDeparture(Delta delta) {
@@ -463,7 +377,7 @@ public final class Submitter {
     return false;
   }
 
-  private void sendLive(Progress writer, Delta delta) {
+  private void sendLive(WriterProgress writer, Delta delta) {
     if (live == null || live.bytes >= LIVE_PACKET_BYTES) {
       live = new Batch();
       signing.soon(live);
@@ -475,7 +389,7 @@ public final class Submitter {
   private boolean sendSlice(int packetBytes) {
     Batch slice = new Batch();
     while (!backlog.isEmpty() && slice.bytes < packetBytes && slice.leaves.size() < SLICE_DELTAS) {
-      Progress writer = backlog.removeFirst();
+      WriterProgress writer = backlog.removeFirst();
       for (Delta delta : unsent(writer, SLICE_DELTAS + 1)) {
         if (slice.bytes >= packetBytes || slice.leaves.size() == SLICE_DELTAS) {
           backlog.add(writer);
@@ -501,7 +415,7 @@ public final class Submitter {
     }
     long now = term.loop().nanos();
     long first = PATIENCE_NANOS + 4 * Nanos.MILLI * link.gatherMillis() + link.roundTripNanos();
-    for (Progress writer : List.copyOf(writers.values())) {
+    for (WriterProgress writer : List.copyOf(writers.values())) {
       long patience = Nanos.backoff(first, writer.attempts, LONGEST_PATIENCE_NANOS);
       if (writer.large) {
         // On a thin link its entry takes as long to come back, and a repeat would block the link.
@@ -519,7 +433,7 @@ public final class Submitter {
     retry.roughlyWithin(PATIENCE_NANOS / 4);
   }
 
-  private void startAgain(Progress writer) {
+  private void startAgain(WriterProgress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
       writers.remove(writer.key, writer);
       leaveLine(writer, false);
@@ -531,7 +445,7 @@ public final class Submitter {
     send(writer);
   }
 
-  private Outbox outbox(Progress writer) {
+  private Outbox outbox(WriterProgress writer) {
     return term.ledger().conversation(writer.key.conversation()).outbox();
   }
 }

@@ -1,0 +1,28 @@
+package org.lattice.domain.follow;
+
+import org.lattice.document.WriterId;
+
+/** How far one writer's deltas have got towards the host. They themselves are in the outbox. */
+final class WriterProgress {
+  final Key key;
+  final Lines.Place place = new Lines.Place();
+  long sent;
+  long mostSent;
+
+  /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
+  long hurriedFirst;
+
+  long waitingSinceNanos;
+  int attempts;
+  boolean refusalLogged;
+
+  /** It has sent a delta that is too large to go live. */
+  boolean large;
+
+  record Key(String conversation, WriterId writer) {}
+
+  WriterProgress(Key key, long now) {
+    this.key = key;
+    this.waitingSinceNanos = now;
+  }
+}
