@@ -1,6 +1,6 @@
-# 115.1 to 115.3, 116.1: An edit overtook its author's removal or invitation
+# 112.2, 115.1 to 115.3, 116.1: An edit overtook its author's removal or invitation
 
-**Found by** the tester of clients and the tester of overload, both models.
+**Found by** the testers of records, clients and overload, all models.
 
 **How it showed.** While the host was away, Bob posted, removed Cat, and added a secret to a message. The edit was saved before the removal, and Cat was sent it. In the same way an edit overtook an invitation, and its mention called nobody. With no fault at all, a library's `invite` of two people, followed by a message, lost the second's mention.
 

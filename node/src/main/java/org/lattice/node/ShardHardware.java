@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -81,7 +82,9 @@ final class ShardHardware implements Machine {
 
   @Override
   public long freeBytes() {
-    return shared.config().paths().data().toFile().getUsableSpace();
+    File data = shared.config().paths().data().toFile();
+    long free = data.getUsableSpace(); // 0 for any error, as the total is.
+    return free > 0 || data.getTotalSpace() > 0 ? free : -1;
   }
 
   @Override

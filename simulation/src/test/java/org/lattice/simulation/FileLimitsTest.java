@@ -189,6 +189,17 @@ class FileLimitsTest {
   }
 
   @Test
+  void aSiblingsDiskThatDoesNotSayItsRoomIsNotTakenForFull() {
+    SimulatedDomain domain = federation.domain("a.test");
+    List<SimulatedNode> takers = List.of(domain.leader(), pad.nodeOf(ALICE));
+    Iterables.find(domain.nodes(), node -> !takers.contains(node)).claimFreeBytes(-1);
+    federation.runFor(ofSeconds(2));
+
+    String digest = pad.share(ALICE, noise(10));
+    assertThat(pad.download(BOB, digest)).isEqualTo(digest);
+  }
+
+  @Test
   void aSiblingsFullDiskStopsFilesFromUsersAndPeersUntilItHasRoom() {
     SimulatedDomain domain = federation.domain("a.test");
     List<SimulatedNode> takers = List.of(domain.leader(), pad.nodeOf(ALICE));

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
-import org.lattice.domain.follow.WriterProgress.Key;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Outbox;
@@ -58,7 +57,7 @@ public final class Submitter {
   private final SignerGate signerGate;
   private final Signing signing;
   private final Link link;
-  private final Map<Key, WriterProgress> writers = new LinkedHashMap<>();
+  private final Map<WriterProgress.Key, WriterProgress> writers = new LinkedHashMap<>();
   private final Lines lines =
       new Lines(this::hasHadItsTurn, writer -> outbox(writer).lastNumber(writer.key.writer()));
   private final LinkedHashSet<WriterProgress> awaitingCredit = new LinkedHashSet<>();
@@ -168,7 +167,7 @@ public final class Submitter {
 
   public void answered(ConversationCopy copy, List<Delta> deltas) {
     for (Delta delta : deltas) {
-      WriterProgress writer = writers.get(new Key(copy.id(), delta.writer()));
+      WriterProgress writer = writers.get(new WriterProgress.Key(copy.id(), delta.writer()));
       if (writer == null) {
         continue;
       }
@@ -200,7 +199,7 @@ public final class Submitter {
 
   /** A refusal has been applied to the outbox. */
   public void dropped(ConversationCopy copy, WriterId id) {
-    WriterProgress writer = writers.get(new Key(copy.id(), id));
+    WriterProgress writer = writers.get(new WriterProgress.Key(copy.id(), id));
     if (writer != null && copy.outbox().find(id, 1) == null) {
       leaveLine(writer, false);
       wakeOthers(copy.id());
@@ -210,7 +209,7 @@ public final class Submitter {
   /** Returns false if the refusal cannot be believed, so that the rest need not be checked. */
   public boolean refused(Refusal refusal) {
     WriterProgress writer =
-        writers.get(new Key(refusal.getConversation(), Refusals.writer(refusal)));
+        writers.get(new WriterProgress.Key(refusal.getConversation(), Refusals.writer(refusal)));
     if (writer == null || writer.refusalLogged) {
       return true;
     }
@@ -274,7 +273,8 @@ public final class Submitter {
   private WriterProgress progress(String conversation, WriterId writer) {
     retry.roughlyWithin(PATIENCE_NANOS);
     return writers.computeIfAbsent(
-        new Key(conversation, writer), key -> new WriterProgress(key, term.loop().nanos()));
+        new WriterProgress.Key(conversation, writer),
+        key -> new WriterProgress(key, term.loop().nanos()));
   }
 
   /** Sends the outbox's deltas after the last one sent. */
@@ -352,7 +352,8 @@ public final class Submitter {
       if (other.author().equals(delta.writer().author())
           && !other.equals(delta.writer())
           && !isDeparture(outbox.after(other, 0).iterator().next())
-          && !hasHadItsTurn(writers.get(new Key(writer.key.conversation(), other)))) {
+          && !hasHadItsTurn(
+              writers.get(new WriterProgress.Key(writer.key.conversation(), other)))) {
         return true;
       }
     }

@@ -18,7 +18,7 @@ public interface Machine {
   /** The processor time that the process has used, over its number of cores. */
   long busyNanos();
 
-  /** On the disk that has its data. */
+  /** On the disk that has its data. Negative if that disk does not say. */
   long freeBytes();
 
   /** They apply while this node leads the root. */

@@ -40,7 +40,7 @@ public final class Roll {
 
   public void heard(int node, NodeReport report) {
     reports.put(node, report);
-    if (report.hasFreeBytes()) {
+    if (report.hasFreeBytes() && report.getFreeBytes() >= 0) {
       long largest =
           report.getCopiesList().stream().mapToLong(CopyReport::getBytes).max().orElse(0);
       spareBytes.put(node, report.getFreeBytes() - StoreFiles.reserveBytes(largest));
@@ -67,7 +67,7 @@ public final class Roll {
     return heapBytes.getOrDefault(node, 0L);
   }
 
-  /** For any thread: what its disk had beyond its reserve, when it last said. */
+  /** For any thread: what its disk had beyond its reserve, when it last could say. */
   public Optional<Long> spareBytes(int node) {
     return Optional.ofNullable(spareBytes.get(node));
   }
