@@ -1,6 +1,5 @@
 // Bob's laptop is refused, and the page on his desk says so. He discards the text from elsewhere. The page goes on saying
 // "Not all saved". With --control it is reloaded.
-// Tags: known issue
 import { chromium, using } from "../harness/pages.mjs";
 import { append, control, run, sleep, until, within } from "../harness/rig.mjs";
 

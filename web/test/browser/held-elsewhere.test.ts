@@ -1,5 +1,13 @@
 import { expect, test } from "vitest";
-import { ALICE, BOB, freeze, homeOf, saved, startConversation } from "../support/federation";
+import {
+  ALICE,
+  BOB,
+  discardKeptText,
+  freeze,
+  homeOf,
+  saved,
+  startConversation,
+} from "../support/federation";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
 
@@ -84,7 +92,7 @@ test.each([
   { author: BOB, loss: "removal" },
   { author: ALICE, loss: "removal" },
 ])(
-  "an open device of $author hears of a prompt refusal after a $loss",
+  "an open device of $author hears of a prompt refusal after a $loss, and of its discarding",
   async ({ author, loss }) => {
     const conversation = await start();
     conversation.edit((edits) => edits.setParticipant(BOB, "owner"));
@@ -104,5 +112,10 @@ test.each([
     await phone.page.waitForTimeout(3000);
     laptop.linked = true;
     await phone.hasStatus("Not all saved");
+
+    // Past the questions that follow the refusal.
+    await phone.page.waitForTimeout(3000);
+    await discardKeptText(author);
+    await phone.hasStatus("Saved");
   },
 );

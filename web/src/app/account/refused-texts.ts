@@ -52,7 +52,7 @@ export class RefusedTexts {
     private readonly errands: Errands,
   ) {}
 
-  /** The server announces a refusal as it does any change of a conversation. */
+  /** The server announces a refusal, and a discard, as it does any change of a conversation. */
   refresh(): void {
     this.throttle.request();
   }

@@ -49,8 +49,10 @@ public final class News implements Ledger.Listener {
   private static final long GAP_NANOS = SECOND;
   private static final int REMEMBERED = 16_384;
   private static final int PER_STEP = 512;
-  private static final byte READ_TABLE = Keys.READ.of()[0];
-  private static final byte CHOICES_TABLE = Keys.CHOICES.of()[0];
+
+  /** Their keys begin with an address and a conversation. */
+  private static final Set<Byte> OWN_TABLES =
+      Set.of(Keys.READ.of()[0], Keys.CHOICES.of()[0], Keys.KEPT.of()[0]);
 
   private final Ledger ledger;
   private final Access access;
@@ -198,7 +200,7 @@ public final class News implements Ledger.Listener {
     }
   }
 
-  /** What is read, muted or archived on one device is so on the others. */
+  /** What is read, muted, archived or discarded on one device is so on the others. */
   @Override
   public void applied(Command command) {
     Invitations.forEachArrived(
@@ -209,7 +211,7 @@ public final class News implements Ledger.Listener {
           }
         });
     for (Row row : command.getRows().getRowsList()) {
-      if (row.getKey().byteAt(0) == READ_TABLE || row.getKey().byteAt(0) == CHOICES_TABLE) {
+      if (OWN_TABLES.contains(row.getKey().byteAt(0))) {
         byte[] key = row.getKey().toByteArray();
         String address = Keys.name(key, 1);
         note(Keys.name(key, Keys.READ.of(address).length), address);
