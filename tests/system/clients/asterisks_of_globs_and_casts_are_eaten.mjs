@@ -1,5 +1,4 @@
 // Typed in the app or posted by a hook, a glob with an ending and a pointer's cast lose their asterisks. With --control they are code.
-// Tags: known issue
 import { chromium, using } from "../harness/pages.mjs";
 import { control, run, show } from "../harness/rig.mjs";
 

@@ -1,15 +1,16 @@
 // In Chromium, Alice drags over a code block whose <code> is a grid of lines, and copies it. The lines are saved with nothing between them.
 // With --control it is no grid.
-// Tags: known issue
 import http from "node:http";
 import { chromium, using } from "../harness/pages.mjs";
 import { control, run, show } from "../harness/rig.mjs";
 
 const PORT = Number(process.env.BASE_PORT ?? 24100) + 90;
-const STYLE = control ? "" : "code{display:grid}";
+const STYLE = control ? "" : "code{display:grid} .row{display:flex}";
 /** What is copied, and the text that the page shows. */
 const PAGES = [
   ["<pre><code><span><span>rm</span><span> -r build</span></span>\n<span><span>ls</span><span> src</span></span></code></pre>", "rm -r build\nls src"],
+  ["<pre><code><span>cd old</span>\n<span>ls</span></code></pre>", "cd old\nls"],
+  ["<pre><code class=row><span>rm</span><span> -r </span><span>'old build'</span></code></pre>", "rm -r 'old build'"],
 ];
 
 await run(async (federation) => {

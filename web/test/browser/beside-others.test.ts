@@ -340,6 +340,17 @@ test("Backspace takes a Markdown rule back after someone else has typed", async 
   await becomes("Do: Use *a*!");
 });
 
+test("so does a file's ending, and it leaves their text", async () => {
+  const { bob, aliceTypes, becomes } = await neighbours("rm ");
+  await bob.point(0, "rm ");
+  await bob.type("*a*.");
+  await becomes("rm {italic:a}.");
+  await aliceTypes(0, "Do: ");
+  await bob.sees("Do: rm a.");
+  await bob.type("log");
+  await becomes("Do: rm *a*.log");
+});
+
 test("the far lines of a long message follow someone who never pauses, and a jump finds them whole", async () => {
   const { alice, bob, message, aliceTypes } = await neighbours("a line of the log\n".repeat(1000));
   await bob.point(0, "a line");

@@ -17,6 +17,11 @@ const TYPED: [typed: string, stored?: string][] = [
   ["OnCalendar=*-*-* C:\\*\\logs\\*.txt"],
   ["at *-*-* in *-prod-* or *a*b"],
   ["(*a*), *b.* **c *d***", "({italic:a}), {italic:b.} {bold:c }{bold italic:d}"],
+  ["rm *2024*.log *test*/a *b*.1"],
+  ["char *p = (char*)x; int (*fp)(int*); (*p)*(*q) c **d = (c**)e"],
+  ["*a*. b *c*... *3*/5 *d e*/f", "{italic:a}. b {italic:c}... {italic:3}/5 {italic:d e}/f"],
+  ["*a*/*b* **c**.d", "{italic:a}/*b* {bold:c}.d"],
+  ["*a (b)* *1) c* *d :( e*", "{italic:a (b)} {italic:1) c} {italic:d :( e}"],
   ["好，*重点*是", "好，{italic:重点}是"],
 ];
 
@@ -40,6 +45,20 @@ test.each([
   await bob.type(typed);
   await bob.press(key, "!");
   await expect.poll(stored).toBe(expected);
+});
+
+test("a wildcard's ending takes back only the rule, and only straight after it", async () => {
+  const { bob, stored } = await bobComposes();
+  await bob.type("a *b*.");
+  await bob.press("Backspace", "c");
+  await expect.poll(stored).toBe("a {italic:b}c");
+  await bob.press("Control+a", "Backspace");
+  await bob.type("a *b*.");
+  await bob.press("Control+z", "Control+z", "c");
+  await expect.poll(stored).toBe("a *b*c");
+  await bob.type(" *d*.");
+  await bob.press("Home", "e");
+  await expect.poll(stored).toBe("ea *b*c {italic:d}.");
 });
 
 test("a line takes one Markdown mark, and what follows stays as typed", async () => {
@@ -124,12 +143,22 @@ const wordItem = (mark: string, text: string) =>
   `<p style='mso-list:l0 level1 lfo1'><span style='mso-list:Ignore'>${mark}<span>&nbsp;</span></span>${text}</p>`;
 const inCell = (html: string) => `<table><tr><td>a<td>${html}<td>z</table>`;
 
+/** As Chromium copies the children of a grid or a row of code that holds the whole selection. */
+const boxes = (...all: string[]) =>
+  all.map((html) => `<span style="white-space:pre">${html}</span>`).join("");
+
 const PASTED: [html: string, lines: string[], text?: string][] = [
   // As Firefox copies them, with nothing of what the page's style sheets say.
   ["<div class=log>  a  b\n\n  <b>c</b>\td</div>", ["  a  b", "", "  c\td"], "  a  b\n\n  c\td"],
   ["<pre><i class=line>a</i><i class=line>  b</i></pre>", ["code a", "code   b"], "a\r\n  b"],
   ["<table><tr><td>1<td>a:<tr><td>2<td>  b</table>", ["1 | a:", "2 |   b"], "1\ta:\n2\t  b"],
   ["<p>a\n  b</p><ul>\n  <li>\n    c</ul>", ["a b", "bullet c"], "a b\n\n    c"],
+  [boxes("<i>a</i><i> b</i>", " ", "", "<i>  c</i>"), ["a b", " ", "  c"], "a b\r\n \r\n  c"],
+  [boxes("cd a", "ls"), ["cd a", "ls"], "cd a\nls"],
+  [boxes("a", " b ").replaceAll("<span", "<span class=line"), ["a", " b "], "a\n b "],
+  [boxes("echo ", "'a b'"), ["echo 'a b'"], "echo \n'a b'"],
+  [boxes("f", "(", "'a b'", ")"), ["f('a b')"], "f\n(\n'a b'\n)"],
+  [boxes("a b", "<i>c d</i>"), ["a bc d"], "a bc d"],
   // The plain text of mail may be wrapped, and that of a flex row has a line for each box.
   ["<p>a b</p>", ["a b"], "a\nb"],
   ["<p class=row><i>a</i> <i>b</i><i class=inline>c</i></p>", ["a bc"], "a\nb\nc"],

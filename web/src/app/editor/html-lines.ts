@@ -1,5 +1,6 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
+import { areLinesOfCode } from "./html-grids";
 import { isItemMark, itemOf, labelOf, looseBoxOf, numbersOf, markOf } from "./html-items";
 import { formulaText, type Script, scriptText } from "./html-scripts";
 import {
@@ -97,6 +98,7 @@ export function readHtml(html: string, text = ""): Pasted {
     margins: 0,
     keepSpaces: false,
     inCell: false,
+    parting: areLinesOfCode(root, text) ? "line" : undefined,
   });
   reader.finish();
   return reader;

@@ -23,6 +23,9 @@ import {
 export const OTHERS = "others";
 /** A pattern for the next key, if that would show a rule to have been wrong, as in `_private_name`. */
 const WRONG_BEFORE = "wrongBefore";
+/** Marks a rule whose text may be a file's pattern, and then the sign that is typed next. */
+const MAY_BE_GLOB = "mayBeGlob";
+const GLOB_SIGN = "globSign";
 const MARKS_LINE = "marksLine";
 
 type Handler = (
@@ -95,6 +98,11 @@ function lineRule(pattern: RegExp, attrs: Partial<LineAttrs>): InputRule {
 /** Emphasis does not begin or end so, but `count(*) or sum(*)` and `*.c,*.h` do. */
 const UNLIKE_WORDS = /^([)\]},;/]|\.(?!\.))|[([{/]$/;
 
+/** Whether a bracket has its pair beyond a mark, as in `*p = (char*)x` and `(*p)*2`. A face has none. */
+function crossesBracket(before: string, text: string): boolean {
+  return /(?<![:;-])\([^()]*$/.test(text) || (before.endsWith("(") && /^[^(]*\)/.test(text));
+}
+
 /** These scripts have no space before a word, or before its ending. */
 const UNSPACED = String.raw`[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}]`;
 const SPACED_LETTER = new RegExp(String.raw`^(?!${UNSPACED})[\p{L}\p{N}_]`, "u");
@@ -114,16 +122,22 @@ function wrongBefore(opening: string, text: string): RegExp | undefined {
   return opening === "*" ? SPACED_LETTER : undefined;
 }
 
+/** The two keys that do so, as in `*2024*.log`: a file's ending, or the rest of a path. */
+const GLOB_ENDING = /^(\.[a-z\d]|\/[a-z])/i;
+
 /** The pattern's groups are the opening delimiter and the text. Only delimiters are deleted. */
 function styleRule(pattern: RegExp, style: TextStyle): InputRule {
   return rule(pattern, (state, [, opening = "", text = ""], start, end) => {
     const from = start + opening.length;
     const to = from + text.length;
-    const isCode = isInCode(state, start) || isInCode(state, to) || UNLIKE_WORDS.test(text);
-    const inAddress = textBefore(state, start).split(" ").at(-1)?.includes("://");
+    const before = textBefore(state, start);
+    const isUnlikeWords = UNLIKE_WORDS.test(text) || crossesBracket(before, text);
+    const isCode = isInCode(state, start) || isInCode(state, to) || isUnlikeWords;
+    const inAddress = before.split(" ").at(-1)?.includes("://");
     if ((isCode && style !== "code") || inAddress) return null;
     const type = schema.marks[style];
     const tr = state.tr.addMark(from, to, type.create()).delete(to, end).delete(start, from);
+    tr.setMeta(MAY_BE_GLOB, opening === "*" && !/\s/.test(text));
     return tr.removeStoredMark(type).setMeta(WRONG_BEFORE, wrongBefore(opening, text));
   });
 }
@@ -234,16 +248,21 @@ export function isRule(tr: Transaction): boolean {
   return tr.getMeta(rules) !== undefined;
 }
 
-/** The rule that has just applied, until the person does something else. */
-const lastRule = new Plugin<Transaction | undefined>({
-  state: {
-    init: () => undefined,
-    apply(tr, last) {
-      if (isRule(tr)) return tr;
-      return (tr.docChanged || tr.selectionSet) && !tr.getMeta(OTHERS) ? undefined : last;
+/** Keeps a transaction that passes the test, until the person does something else. */
+function latest(test: (tr: Transaction) => boolean): Plugin<Transaction | undefined> {
+  return new Plugin<Transaction | undefined>({
+    state: {
+      init: () => undefined,
+      apply(tr, last) {
+        if (test(tr)) return tr;
+        return (tr.docChanged || tr.selectionSet) && !tr.getMeta(OTHERS) ? undefined : last;
+      },
     },
-  },
-});
+  });
+}
+
+const lastRule = latest(isRule);
+const lastSign = latest((tr) => tr.getMeta(GLOB_SIGN) !== undefined);
 
 export function markdownTyping(undo: () => void): Plugin[] {
   const takeBack: Command = (state) => {
@@ -255,12 +274,19 @@ export function markdownTyping(undo: () => void): Plugin[] {
     props: {
       handleKeyDown: keydownHandler({ Backspace: takeBack, "Shift-Backspace": takeBack }),
       handleTextInput(view, _from, _to, text, typed) {
-        const wrong = lastRule.getState(view.state)?.getMeta(WRONG_BEFORE) as RegExp | undefined;
-        if (!view.composing && wrong?.test(text)) {
+        const applied = view.composing ? undefined : lastRule.getState(view.state);
+        const wrong = applied?.getMeta(WRONG_BEFORE) as RegExp | undefined;
+        const sign = lastSign.getState(view.state)?.getMeta(GLOB_SIGN) as string | undefined;
+        if (wrong?.test(text)) {
           undo();
           view.dispatch(view.state.tr.insertText(text).scrollIntoView());
+        } else if (!view.composing && sign && GLOB_ENDING.test(sign + text)) {
+          undo();
+          undo();
+          view.dispatch(view.state.tr.insertText(sign + text).scrollIntoView());
         } else {
-          view.dispatch(typed());
+          const isSign = applied?.getMeta(MAY_BE_GLOB) === true && /^[./]$/.test(text);
+          view.dispatch(typed().setMeta(GLOB_SIGN, isSign ? text : undefined));
         }
         const { head, empty } = view.state.selection;
         if (empty) rules.props.handleTextInput?.call(rules, view, head, head, "", typed);
@@ -268,5 +294,5 @@ export function markdownTyping(undo: () => void): Plugin[] {
       },
     },
   });
-  return [typing, rules, lastRule, lineIsMarked];
+  return [typing, rules, lastRule, lastSign, lineIsMarked];
 }

@@ -117,6 +117,12 @@ class NothingDroppedTest {
         /$W/*
         /$W/*$W*
         /*$W*/
+        *$W*.$W
+        *$W*/$W
+        $W *$W = ($W*)$W;
+        $W (*$W)($W*);
+        $W *$W($W*, $W)
+        (*$W)*(*$W)
         **/*.$W
         $W-*-$W-*
         *-$W

@@ -338,6 +338,14 @@ class OtherFormatsTest {
             "*-5%*",
             "-*up*",
             "*Done!*,",
+            "*Done*. Next",
+            "*Done*...",
+            "*3*/5",
+            "*Disk full*/db1",
+            "(*up (2)*)",
+            "*1) up*",
+            "(*Down :( again*)",
+            "*Down (since 5…* (db1)",
             "*🔥*",
             "「*再起動*」")) {
       assertThat(markup(text)).isEqualTo(text.replaceAll("\\*(.*)\\*", "{bold=1|$1}"));
