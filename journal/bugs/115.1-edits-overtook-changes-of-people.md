@@ -1,4 +1,4 @@
-# 112.2, 115.1 to 115.3, 116.1: An edit overtook its author's removal or invitation
+# 112.2, 112.4, 115.1 to 115.3, 116.1: An edit overtook its author's removal or invitation
 
 **Found by** the testers of records, clients and overload, all models.
 

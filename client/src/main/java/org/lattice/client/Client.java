@@ -206,7 +206,7 @@ public final class Client {
         .filter(writer -> writer.conversation().equals(creator.conversation()))
         .dropWhile(writer -> writer != creator)
         .skip(1)
-        .filter(Writer::beganOnEmpty)
+        .filter(Writer::isUnsent)
         .takeWhile(writer -> !writer.creates())
         .toList();
   }

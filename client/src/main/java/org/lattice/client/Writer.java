@@ -95,11 +95,11 @@ final class Writer {
     return first != null && first.delta.creates();
   }
 
-  /** Whether it began on version 0, which is the same for every conversation of that name. */
-  boolean beganOnEmpty() {
+  /** Whether no server has seen anything of it. */
+  boolean isUnsent() {
     draft.seal();
     Pending first = pending.get(1L);
-    return first != null && !first.sent && first.delta.baseVersion() == 0;
+    return first != null && !first.sent;
   }
 
   SaveState state() {

@@ -155,6 +155,37 @@ class HeldOrderTest extends CallStory {
     assertThat(User.text(alice)).isEqualTo(">kk");
   }
 
+  @Test
+  void aStepDownToReaderWaitsForTypingButNotForWhatWaitsForIt() {
+    OpenConversation bob = typist();
+    federation.linkDown(A);
+    for (int n = 0; n < 100; n++) {
+      User.type(bob, "k");
+      federation.runFor(ofMillis(50));
+    }
+    var stepDown = write(BOB, "step down").apply(PAD, role(BOB, Role.READER));
+    federation.runFor(ofSeconds(1));
+    var later = post(BOB, "later", "Too late.");
+    federation.runFor(ofSeconds(1));
+    federation.heal(A);
+
+    assertThat(version(stepDown)).isEqualTo(103);
+    assertThat(answer(later)).isEqualTo("forbidden");
+  }
+
+  @Test
+  void aSecondHeldChangeOfRoleAddsNobodyAgain() {
+    federation.linkDown(A);
+    var first = write(BOB, "first").apply(PAD, role(ANN, Role.READER));
+    federation.runFor(ofSeconds(1));
+    var second = write(BOB, "second").apply(PAD, role(ANN, Role.EDITOR));
+    save(new Op.RemoveParticipant(ANN));
+    federation.runFor(ofSeconds(1));
+    federation.heal(A);
+
+    assertThat(List.of(answer(first), answer(second))).containsOnly("removed");
+  }
+
   /** An editor of Bob's whose first delta is saved. */
   private OpenConversation typist() {
     OpenConversation bob = federation.user(BOB).open(PAD);
@@ -170,7 +201,11 @@ class HeldOrderTest extends CallStory {
 
   private Change invitation(String address) {
     federation.enrol(address);
-    return new Change.Plain(List.of(new Op.SetParticipant(address, Role.EDITOR)));
+    return role(address, Role.EDITOR);
+  }
+
+  private static Change role(String address, Role role) {
+    return new Change.Plain(List.of(new Op.SetParticipant(address, role)));
   }
 
   private void holdWrites() {

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
@@ -15,8 +16,9 @@ import org.lattice.document.Role;
 class RefusedCreationTest extends Story {
   private static final String ANN = "ann@a.test";
 
-  @Test
-  void itsInvitationsAreRefusedWithIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsInvitationsAreRefusedWithIt(boolean oldHistoryHasCome) {
     OpenConversation old = startPad(ANN);
     federation.enrol(BOB);
     List<String> codes = new ArrayList<>();
@@ -28,7 +30,12 @@ class RefusedCreationTest extends Story {
           }
         };
 
-    federation.user(ANN).client().create(PAD, listener, _ -> {}).invite(BOB, Role.READER);
+    OpenConversation made = federation.user(ANN).client().create(PAD, listener, _ -> {});
+    if (oldHistoryHasCome) {
+      federation.await("it has come", () -> made.version() > 0);
+      assertThat(codes).isEmpty();
+    }
+    made.invite(BOB, Role.READER);
     federation.runFor(Duration.ofSeconds(10));
 
     assertThat(old.document().participants()).doesNotContainKey(BOB);

@@ -191,7 +191,8 @@ record DomainStatus(String domain, List<Answer> nodes) {
   }
 
   private void describeUpgrade(StringBuilder text) {
-    if (statuses().anyMatch(NodeStatus::upgrading)) {
+    if (statuses().anyMatch(NodeStatus::upgrading)
+        || statuses().map(NodeStatus::release).distinct().count() > 1) {
       text.append(
           statuses()
               .map(

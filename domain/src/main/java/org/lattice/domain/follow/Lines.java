@@ -1,10 +1,14 @@
 package org.lattice.domain.follow;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Streams;
+import com.google.common.collect.SortedSetMultimap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.SortedSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +29,18 @@ import org.lattice.document.WriterId;
 final class Lines {
   private static final int WINDOW = 64;
 
-  private final Predicate<WriterProgress> hasHadItsTurn;
   private final ToLongFunction<WriterProgress> lastHeld;
 
   /** The writers whose first delta is unanswered, oldest first. */
-  private final SetMultimap<Line, WriterProgress> lines = LinkedHashMultimap.create();
+  private final SortedSetMultimap<Line, WriterProgress> lines =
+      MultimapBuilder.hashKeys()
+          .treeSetValues(Comparator.comparingLong((WriterProgress writer) -> writer.place.ticket))
+          .build();
 
-  /** Those of them that change other people. */
+  /** Those of them that others wait for. */
+  private final SetMultimap<Line, WriterProgress> awaited = LinkedHashMultimap.create();
+
+  /** Those of these that change other people. */
   private final SetMultimap<Line, WriterProgress> changes = LinkedHashMultimap.create();
 
   private long tickets;
@@ -61,8 +70,7 @@ final class Lines {
     private long awaitedTicket;
   }
 
-  Lines(Predicate<WriterProgress> hasHadItsTurn, ToLongFunction<WriterProgress> lastHeld) {
-    this.hasHadItsTurn = hasHadItsTurn;
+  Lines(ToLongFunction<WriterProgress> lastHeld) {
     this.lastHeld = lastHeld;
   }
 
@@ -71,8 +79,10 @@ final class Lines {
   }
 
   void join(WriterProgress writer, Delta first, boolean small) {
-    if (lines.put(Line.of(writer), writer)) {
+    if (writer.place.ticket == 0) {
       writer.place.ticket = ++tickets;
+      lines.put(Line.of(writer), writer);
+      awaited.put(Line.of(writer), writer);
       writer.place.small = small;
       if (changesOthers(first)) {
         changes.put(Line.of(writer), writer);
@@ -85,21 +95,40 @@ final class Lines {
     if (writer.place.ticket == 0) {
       return List.of();
     }
-    writer.place.ticket = 0;
+    WriterProgress next = Iterables.get(lines.get(Line.of(writer)).tailSet(writer), 1, null);
     lines.remove(Line.of(writer), writer);
+    writer.place.ticket = 0;
+    List<WriterProgress> due = new ArrayList<>(pass(writer));
+    if (!saved && next != null && next.sent > 0 && writer.key.writer().equals(next.place.follows)) {
+      due.add(next);
+    }
+    return due;
+  }
+
+  /**
+   * Nobody waits for it any more, though the next still names it. Returns those whose first delta
+   * may have to be sent now.
+   */
+  List<WriterProgress> pass(WriterProgress writer) {
     changes.remove(Line.of(writer), writer);
-    return lines.get(Line.of(writer)).stream()
-        .limit(window())
-        .filter(
-            next -> next.sent == 0 || (!saved && writer.key.writer().equals(next.place.follows)))
-        .toList();
+    return awaited.remove(Line.of(writer), writer)
+        ? awaited.get(Line.of(writer)).stream().limit(window()).filter(it -> it.sent == 0).toList()
+        : List.of();
   }
 
   /** For a first delta that is about to leave: the writer that the host must save before it. */
   @Nullable WriterId name(WriterProgress writer) {
-    Stream<WriterProgress> before = hostKeepsOrder ? before(writer) : Stream.empty();
-    writer.place.follows = Streams.findLast(before).map(other -> other.key.writer()).orElse(null);
+    SortedSet<WriterProgress> before = lines.get(Line.of(writer)).headSet(writer);
+    writer.place.follows = hostKeepsOrder && !before.isEmpty() ? before.last().key.writer() : null;
     return writer.place.follows;
+  }
+
+  /** Whether the other writer cannot be saved before the first delta of this one. */
+  boolean holdsUp(WriterProgress writer, WriterProgress other) {
+    return writer.place.ticket != 0
+        && (other.place.ticket > writer.place.ticket
+            || changes.get(Line.of(writer)).stream()
+                .anyMatch(change -> change.place.ticket > writer.place.ticket));
   }
 
   boolean waitsInLine(WriterProgress writer) {
@@ -107,7 +136,8 @@ final class Lines {
       return false;
     }
     int most = writer.place.small ? window() : 1;
-    return before(writer).filter(hasHadItsTurn.negate()).limit(most).count() == most;
+    WriterProgress last = Iterables.get(awaited.get(Line.of(writer)), most - 1, null);
+    return last != null && last.place.ticket < writer.place.ticket;
   }
 
   /**
@@ -124,16 +154,11 @@ final class Lines {
     }
     if (changes.get(Line.of(writer)).stream()
         .takeWhile(other -> other.place.ticket <= place.awaitedTicket)
-        .anyMatch(other -> !other.equals(writer) && !hasHadItsTurn.test(other))) {
+        .anyMatch(other -> !other.equals(writer))) {
       return true;
     }
     place.clear = place.awaiting;
     return false;
-  }
-
-  private Stream<WriterProgress> before(WriterProgress writer) {
-    return lines.get(Line.of(writer)).stream()
-        .takeWhile(other -> other.place.ticket < writer.place.ticket);
   }
 
   /** How many of a line may be on their way. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -40,8 +41,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
  *
- * <p>{@link Lines} keeps the order of an author's writers. A departure waits for what its author's
- * other writers hold, or the host would refuse that.
+ * <p>{@link Lines} keeps the order of an author's writers. A departure, or a step down to reader,
+ * waits for what its author's other writers hold, or the host would refuse that.
  */
 public final class Submitter {
   private static final int LIVE_PACKET_BYTES = 12 << 10;
@@ -58,8 +59,7 @@ public final class Submitter {
   private final Signing signing;
   private final Link link;
   private final Map<WriterProgress.Key, WriterProgress> writers = new LinkedHashMap<>();
-  private final Lines lines =
-      new Lines(this::hasHadItsTurn, writer -> outbox(writer).lastNumber(writer.key.writer()));
+  private final Lines lines = new Lines(writer -> outbox(writer).lastNumber(writer.key.writer()));
   private final LinkedHashSet<WriterProgress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<WriterProgress> backlog = new LinkedHashSet<>();
 
@@ -324,7 +324,11 @@ public final class Submitter {
   }
 
   private void leaveLine(WriterProgress writer, boolean saved) {
-    for (WriterProgress next : lines.leave(writer, saved)) {
+    sendFromFirst(lines.leave(writer, saved));
+  }
+
+  private void sendFromFirst(List<WriterProgress> due) {
+    for (WriterProgress next : due) {
       next.sent = 0;
       next.waitingSinceNanos = term.loop().nanos();
       send(next);
@@ -335,35 +339,44 @@ public final class Submitter {
     if (lines.waitsInLine(writer)) {
       return true;
     }
-    if (lines.waitsForChange(writer, delta.number()) || waitsToDepart(writer, delta)) {
+    if (lines.waitsForChange(writer, delta.number()) || waitsToStopWriting(writer, delta)) {
       awaitingOthers.add(writer);
       return true;
     }
     return false;
   }
 
-  private boolean waitsToDepart(WriterProgress writer, Delta delta) {
-    if (!isDeparture(delta)) {
+  private boolean waitsToStopWriting(WriterProgress writer, Delta delta) {
+    if (!isDeparture(delta) && !isRetirement(delta)) {
       return false;
     }
     Outbox outbox = outbox(writer);
-    for (WriterId other : outbox.writers()) {
-      // Two departures do not wait for each other.
-      if (other.author().equals(delta.writer().author())
-          && !other.equals(delta.writer())
-          && !isDeparture(outbox.after(other, 0).iterator().next())
-          && !hasHadItsTurn(
-              writers.get(new WriterProgress.Key(writer.key.conversation(), other)))) {
+    for (WriterId id : outbox.writers()) {
+      WriterProgress other = writers.get(new WriterProgress.Key(writer.key.conversation(), id));
+      // Nothing waits for a departure.
+      if (id.author().equals(delta.writer().author())
+          && !id.equals(delta.writer())
+          && !isDeparture(outbox.after(id, 0).iterator().next())
+          && (other == null || !(hasHadItsTurn(other) || lines.holdsUp(writer, other)))) {
         return true;
       }
     }
     return false;
   }
 
+  private static boolean isRetirement(Delta delta) {
+    return delta.number() == 1
+        && delta.ops().stream()
+            .anyMatch(
+                op ->
+                    op instanceof Op.SetParticipant(String address, Role role)
+                        && role == Role.READER
+                        && address.equals(delta.writer().author()));
+  }
+
   /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
-  private boolean hasHadItsTurn(@Nullable WriterProgress writer) {
-    return writer != null
-        && writer.attempts > 0
+  private boolean hasHadItsTurn(WriterProgress writer) {
+    return writer.attempts > 0
         && term.ledger().conversation(writer.key.conversation()).stop() != null
         && writer.mostSent >= outbox(writer).lastNumber(writer.key.writer());
   }
@@ -429,6 +442,10 @@ public final class Submitter {
           && !awaitingCredit.contains(writer)) {
         writer.attempts += writer.mostSent > 0 ? 1 : 0;
         startAgain(writer);
+        if (hasHadItsTurn(writer)) {
+          sendFromFirst(lines.pass(writer));
+          wakeOthers(writer.key.conversation());
+        }
       }
     }
     retry.roughlyWithin(PATIENCE_NANOS / 4);

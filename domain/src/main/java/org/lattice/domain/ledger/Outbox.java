@@ -99,10 +99,19 @@ public final class Outbox {
 
   /** The authors of the removals of a participant that are held here. */
   public Set<String> removersOf(String address) {
-    Op removal = new Op.RemoveParticipant(address);
+    return authorsOf(new Op.RemoveParticipant(address)::equals);
+  }
+
+  /** The authors of the roles for a participant that are held here. */
+  public Set<String> settersOf(String address) {
+    return authorsOf(op -> op instanceof Op.SetParticipant set && set.address().equals(address));
+  }
+
+  private Set<String> authorsOf(Predicate<Op> sought) {
     return writers().stream()
         .filter(
-            writer -> after(writer, 0).stream().anyMatch(delta -> delta.ops().contains(removal)))
+            writer ->
+                after(writer, 0).stream().flatMap(delta -> delta.ops().stream()).anyMatch(sought))
         .map(WriterId::author)
         .collect(toSet());
   }

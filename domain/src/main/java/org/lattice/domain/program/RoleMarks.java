@@ -7,6 +7,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Outbox;
 
 /** Keeps a write that changes a role from adding someone whose removal this copy has yet to get. */
 final class RoleMarks {
@@ -30,15 +31,17 @@ final class RoleMarks {
   }
 
   /**
-   * Giving someone the role that they are listed with can only be meant as an invitation. So can
-   * giving one to someone whom the author has just removed.
+   * Giving someone the role that they are listed with can only be meant as an invitation, unless
+   * the author has just given another. So can giving one to someone whom the author has just
+   * removed.
    */
   static boolean isDue(Ledger ledger, Conversation document, Op first, String author) {
+    Outbox outbox = ledger.conversation(document.id()).outbox();
     return ledger.format() >= FIRST_FORMAT
         && RoleChangeMark.fits(document)
         && first instanceof Op.SetParticipant(String address, Role role)
         && document.role(address) != null
-        && document.role(address) != role
-        && !ledger.conversation(document.id()).outbox().removersOf(address).contains(author);
+        && (document.role(address) != role || outbox.settersOf(address).contains(author))
+        && !outbox.removersOf(address).contains(author);
   }
 }

@@ -99,9 +99,11 @@ public final class Strangers {
   }
 
   /** Lowering someone's role, or handing on a conversation as one leaves, is always possible. */
-  private static boolean isRetreat(Conversation document, Op.SetParticipant set, Delta delta) {
+  private boolean isRetreat(Conversation document, Op.SetParticipant set, Delta delta) {
     Role present = document.role(set.address());
+    Set<String> removers = ledger.conversation(document.id()).outbox().removersOf(set.address());
     return present != null
+        && !removers.contains(delta.writer().author())
         && (set.role().compareTo(present) < 0
             || delta.ops().getLast().equals(new Op.RemoveParticipant(delta.writer().author())));
   }

@@ -73,7 +73,7 @@ public final class AdminApi {
         .addAnywhere("POST", "/admin/step-down", _ -> control.stepDown())
         .addAnywhere("POST", "/admin/proceed-without", control::proceedWithout, "node")
         .add("POST", "/admin/end-recovery", _ -> control.endRecovery())
-        .add("POST", "/admin/finish-upgrade", _ -> control.finishUpgrade())
+        .addAnywhere("POST", "/admin/finish-upgrade", control.finishUpgrade(router))
         .addAnywhere("POST", "/admin/resume", control::resume, "conversation")
         .addAnywhere("GET", "/admin/shards", _ -> splits.map())
         .add("POST", "/admin/shards/{shard}/halve", splits::halve, "parts", "shards")

@@ -16,6 +16,7 @@ import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
+import org.lattice.node.http.Router;
 import org.lattice.node.shards.ShardLoops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,21 +90,45 @@ final class ControlCalls {
     return node.domain().operator().overrideRecovery().thenApply(_ -> done("ended the recovery"));
   }
 
-  CompletableFuture<Response> finishUpgrade() {
+  /** The call is not passed on to a root of an earlier release, which would call it done. */
+  Router.Handler finishUpgrade(Router router) {
+    Router.Handler atRoot = router.atRoot(_ -> finishUpgrade());
+    return request -> {
+      requireNone(
+          node.shards().map().holding(0).nodes().stream().anyMatch(this::isOlder)
+              ? node.shards().map().members().stream()
+                  .map(member -> member.getNode())
+                  .filter(one -> node.shards().roll().report(one) == null || isOlder(one))
+                  .toList()
+              : List.of());
+      return atRoot.handle(request);
+    };
+  }
+
+  private boolean isOlder(int member) {
+    var report = node.shards().roll().report(member);
+    return report != null && report.getNewestFormat() < Stored.FORMAT;
+  }
+
+  private CompletableFuture<Response> finishUpgrade() {
     return node.domain()
         .operator()
         .finishUpgrade()
         .thenApply(
             unready -> {
-              if (!unready.isEmpty()) {
-                throw HttpException.conflict(
-                    "Every node must run release %s. These are down, rebuilding or older: %s."
-                        .formatted(
-                            Release.NUMBER,
-                            unready.stream().map(one -> "node " + one).collect(joining(", "))));
-              }
+              requireNone(unready);
               return done("finished the upgrade");
             });
+  }
+
+  private static void requireNone(List<Integer> unready) {
+    if (!unready.isEmpty()) {
+      throw HttpException.conflict(
+          "Every node must run release %s. These are down, rebuilding or older: %s."
+              .formatted(
+                  Release.NUMBER,
+                  unready.stream().map(one -> "node " + one).collect(joining(", "))));
+    }
   }
 
   CompletableFuture<Response> resume(Request request) {
