@@ -8,7 +8,7 @@ import time
 
 import shards
 from preloaded import compiled, preloading
-from rig import CONTROL, Rig, main, until, within
+from rig import CONTROL, Rig, main, need, until, within
 
 HANGING = r"""
 #include <stdlib.h>
@@ -42,7 +42,8 @@ def story(rig: Rig) -> str | None:
         time.sleep(10)
         if not CONTROL and well.cli("may-stop", check=False)[0] == 0:
             return "may-stop says yes beside a hung disk"
-        well.admin("POST", "/shards/1/halve?shards=2")
+        code, said = well.admin("POST", "/shards/1/halve?shards=2")
+        need(code in (204, 503), f"the split was refused: {said}")
         if not within(40, lambda: shards.count(well) == 3):
             return "the split stays pending"
         code, _ = alpha.api("ann", "DELETE", f"/tokens/{token['id']}", node=well)

@@ -75,7 +75,12 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
     const name = names.get(request) ?? client.newName();
     names.set(request, name);
     const making = api.successor(id, people, name, name, inherited).catch((failure: unknown) => {
-      if (heldHere.length > 0 || !lacksInheritance(failure)) throw failure;
+      if (!lacksInheritance(failure)) throw failure;
+      if (heldHere.length > 0)
+        throw new HttpError(
+          409,
+          "Your server is being upgraded, and cannot yet tell whom your held edits remove. Try again afterwards.",
+        );
       return api.successor(id, people, name, name);
     });
     return making.catch((failure: unknown) => {
