@@ -12,4 +12,4 @@
 
 **Cost.** A new write cannot be told from a repeat, so it gets 503 too, for ever if its host never returns. One row for each host and shard after a restore.
 
-**What remains.** An override that loses entries is not counted as a restore here.
+**An override** loses entries too, and was at first not counted. The row now names the log's era, and so does a node's own memory of a catch-up, since a survivor may run on through the override. Two cases in `RepeatAfterRestoreTest` failed before. The cost is the same, once after each override.

@@ -34,6 +34,8 @@
 
 **Cost.** A first page can wait a round trip more, up to a second, and has those conversations watched. Each followed segment costs one more map update at each node.
 
-**Limits.** It asks about an account's 100 last changed, in each shard. A change that is on its way is missed, as in any watched copy. `/unread` asks no host.
+**Limits.** It asks about an account's 100 last changed, in each shard. A change that is on its way is missed, as in any watched copy.
 
-**Left.** A search whose memory other calls need does not wait, so it can still be 2 s late, and that test is expected to fail. With the wait, the 41 such searches of `CrowdedSearchTest` held their memory for 4.6 s in place of 3, which it forbids. Waiting before the memory is taken was not tried.
+**`/unread`** asked no host either, which was known from reading. It now waits as a first page does, at the same cost. Two cases in `UnwatchedChangesTest` failed before.
+
+**Left.** A search or count whose memory other calls need does not wait, so it can still be 2 s late, and that test is expected to fail. With the wait, the 41 such searches of `CrowdedSearchTest` held their memory for 4.6 s in place of 3, which it forbids. Waiting before the memory is taken was not tried.

@@ -5,8 +5,6 @@ the older one. Half a second after it is saved, Bob searches for a word of it, a
 conversation. A first page should wait for what other hosts have saved.
 
 --control: the post is short.
-
-Tags: known issue
 """
 
 import time

@@ -8,9 +8,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.domain.Overrides;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -19,6 +22,7 @@ import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Denial;
+import org.lattice.platform.simulated.SimulatedStorage;
 
 /** Bob's domain is restored from before a write of his was saved, and he repeats it. */
 class RepeatAfterRestoreTest extends CallStory {
@@ -69,6 +73,49 @@ class RepeatAfterRestoreTest extends CallStory {
       federation.runFor(ofSeconds(20));
       assertThat(await(post(BOB, key, "kept"))).isEqualTo(first);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSavedWriteIsNotCalledHeldAfterAnOverride(boolean survivorRunsOn) {
+    federation.account(BOB);
+    List<SimulatedNode> nodes = federation.domain(B).nodes();
+    for (String key : List.of("before one override", "before another")) {
+      SimulatedNode lost = federation.domain(B).leader();
+      SimulatedNode behind = nodes.get((lost.number() + 1) % 3);
+      SimulatedNode emptied = nodes.get((lost.number() + 2) % 3);
+      if (survivorRunsOn) {
+        federation.domain(B).network().isolate(behind.number());
+      } else {
+        behind.kill();
+      }
+      var caller = new Write.Caller(BOB, federation.account(BOB).token(), key, 60_000);
+      var write = new Write(lost.domain(), lost.process(), caller);
+      Outcome first = await(write.apply(PAD, message(write, 0, "kept")));
+      federation.linkDown(A);
+      lost.kill();
+      emptied.restart(new SimulatedStorage(federation.scheduler()));
+      if (survivorRunsOn) {
+        federation.domain(B).network().heal();
+      } else {
+        behind.restart();
+      }
+      federation.runFor(ofSeconds(5));
+      await(Overrides.proceedWithout(behind.shards(), lost.number()));
+      federation.await("it serves", behind::isServing);
+
+      caller = new Write.Caller(BOB, federation.account(BOB).token(), key, 0);
+      write = new Write(behind.domain(), behind.process(), caller);
+      assertThat(answer(write.apply(PAD, message(write, 0, "kept")))).isEqualTo("unavailable");
+      lost.restart(new SimulatedStorage(federation.scheduler()));
+      federation.heal(A);
+      federation.runFor(ofSeconds(30));
+      assertThat(await(post(BOB, key, "kept"))).isEqualTo(first);
+    }
+
+    federation.linkDown(A);
+    nodes.forEach(SimulatedNode::restart);
+    assertThat(await(postWithoutWaiting("new"))).isInstanceOf(Outcome.Held.class);
   }
 
   @Test

@@ -5,10 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.lattice.client.OpenConversation;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.program.Inbox;
@@ -47,6 +49,53 @@ class UnwatchedChangesTest extends CallStory {
     typeUnwatched(" needle");
 
     assertThat(firstOfInbox("needle")).containsExactly(PAD);
+  }
+
+  @Test
+  void aSearchFindsALongPostAfterALull() {
+    federation.runFor(ofSeconds(60));
+    await(post(ALICE, "long", "needle " + "word ".repeat(800)));
+    federation.runFor(ofMillis(300));
+
+    assertThat(firstOfInbox("needle")).containsExactly(PAD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchFindsWhatTheHostHasJustSavedAfterARestoreOrASplit(boolean split) {
+    List<OpenConversation> pads =
+        IntStream.range(0, 6)
+            .mapToObj(n -> federation.user(ALICE).create("pad" + n, ">", List.of(BOB)))
+            .toList();
+    federation.runFor(ofSeconds(3));
+    SimulatedDomain home = federation.domain(B);
+    if (split) {
+      var _ = home.call(root -> root.operator().halve(0));
+    } else {
+      home.restore(backUp(B), SimulatedDomain.NODES); // A restart here would replay the log.
+    }
+    federation.runFor(ofSeconds(15));
+    pads.forEach(pad -> User.type(pad, " needle"));
+    federation.runFor(ofMillis(100));
+
+    var query = new InboxQuery("needle", null, "", 9);
+    assertThat(await(new Inbox(nodeOf(BOB).domain(), BOB).list(query)).conversations()).hasSize(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadCountsWhatTheHostHasJustSaved(boolean split) {
+    if (split) {
+      var _ = federation.domain(B).call(root -> root.operator().halve(0));
+    }
+    federation.runFor(ofSeconds(60));
+    await(new Inbox(nodeOf(BOB).domain(), BOB).markRead(PAD, 1));
+    federation.runFor(ofSeconds(60));
+    await(post(ALICE, "first", "one"));
+    federation.runFor(ofMillis(300));
+    await(post(ALICE, "second", "two"));
+
+    assertThat(await(new Inbox(nodeOf(BOB).domain(), BOB).unread()).messages()).isEqualTo(2);
   }
 
   @Test

@@ -6,9 +6,9 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.platform.Loop;
 
@@ -22,9 +22,9 @@ final class BusyCopies {
 
   private static final int MOST_REMEMBERED = 16_384;
   private static final int MOST_PLACES = 65_536;
-  private static final int MOST_OF_ONE = 100;
 
   private final Loop loop;
+  private long completeNanos;
 
   /** The last changed is last. */
   private final SequencedMap<String, Busy> all = new LinkedHashMap<>();
@@ -43,6 +43,16 @@ final class BusyCopies {
 
   BusyCopies(Loop loop) {
     this.loop = loop;
+    this.completeNanos = loop.nanos();
+  }
+
+  /** The store may have changes that {@link #changed} will not be told of. */
+  void missedEarlierChanges() {
+    completeNanos = loop.nanos() + BUSY_NANOS;
+  }
+
+  boolean isComplete() {
+    return loop.nanos() - completeNanos >= 0;
   }
 
   void changed(ConversationCopy copy) {
@@ -58,14 +68,12 @@ final class BusyCopies {
   }
 
   /** The account's, the last changed first. */
-  List<String> of(String account) {
+  Stream<String> of(String account) {
     forgetOld();
     long now = loop.nanos();
     return byAccount.get(account).stream()
         .sorted(Comparator.comparingLong(busy -> now - busy.changedNanos))
-        .limit(MOST_OF_ONE)
-        .map(busy -> busy.conversation)
-        .toList();
+        .map(busy -> busy.conversation);
   }
 
   private void forgetOld() {

@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.lattice.document.Names;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.call.UnavailableException;
@@ -43,6 +45,9 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
    */
   public static final long GRACE_NANOS = 3 * SECOND;
 
+  /** How many of an account's copies a listing asks about. */
+  public static final int MOST_BUSY = 100;
+
   private static final String RECOVERING = "the server is recovering from a backup";
   private static final int FORMAT_WITH_CATCH_UPS = 5;
   private static final long CONFIRMATION_NANOS = 12 * SECOND;
@@ -55,6 +60,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   private final Ledger ledger;
   private final Leadership leadership;
   private final PendingCalls calls;
+  private final IntSupplier era;
   private final HostStates hosts;
   private final Targets targets;
   private final Waits waits = new Waits();
@@ -63,15 +69,24 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   private final Map<String, HostQuestion> lasting = new HashMap<>();
   private final Map<List<String>, CompletableFuture<Void>> inboxWaits = new HashMap<>();
 
-  public Copies(Loop loop, Ledger ledger, Leadership leadership, PendingCalls calls) {
+  public Copies(
+      Loop loop, Ledger ledger, Leadership leadership, PendingCalls calls, IntSupplier era) {
     this.loop = loop;
     this.ledger = ledger;
     this.leadership = leadership;
     this.calls = calls;
+    this.era = era;
     this.hosts = new HostStates(loop, ledger, leadership);
     this.targets = new Targets(leadership, hosts);
     this.glances = new Glances(loop, ledger, this, waits);
     this.busy = new BusyCopies(loop);
+  }
+
+  /** Starts from a store that is complete up to a log index. */
+  public void open(long index) {
+    if (index > 0) {
+      busy.missedEarlierChanges();
+    }
   }
 
   public Targets targets() {
@@ -127,12 +142,15 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   /** As {@link #mayHaveLost}, but a catch-up before this node started counts too. */
   public boolean awaitsFirstCatchUp(String host) {
-    return !host.equals(ledger.domain()) && !hosts.wasEverSteady(host) && lacksCatchUp(host);
+    return !host.equals(ledger.domain())
+        && !hosts.wasSteadyIn(host, era.getAsInt())
+        && lacksCatchUp(host);
   }
 
   private boolean lacksCatchUp(String host) {
     long index = ledger.appliedIndex();
-    return Restores.lieBetween(0, index) && !ledger.cache().restores().hasCaughtUp(host, index);
+    return (Restores.lieBetween(0, index) || era.getAsInt() > 0)
+        && !ledger.cache().restores().hasCaughtUp(host, index, era.getAsInt());
   }
 
   /** Whether the copy holds all that the host had at an earlier call. For one who asks often. */
@@ -184,9 +202,19 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
     waits.until(own, followed, glances::patienceNanos, Runnable::run, done);
   }
 
-  /** As {@link #catchUp}, for whichever of an account's copies a host may be holding back. */
-  public CompletableFuture<Void> catchUpInbox(String address) {
-    List<String> followed = followed(busy.of(address), address);
+  /** False for a while after a start or a split. */
+  public boolean knowsBusyCopies() {
+    return busy.isComplete();
+  }
+
+  /**
+   * As {@link #catchUp}, for whichever of an account's copies a host may be holding back.
+   *
+   * @param latest its last changed conversations, unless this {@link #knowsBusyCopies}
+   */
+  public CompletableFuture<Void> catchUpInbox(String address, List<String> latest) {
+    Stream<String> suspects = Stream.concat(busy.of(address), latest.stream()).distinct();
+    List<String> followed = followed(suspects.limit(MOST_BUSY).toList(), address);
     CompletableFuture<Void> shared = inboxWaits.get(followed);
     if (shared != null) {
       return shared;
@@ -241,12 +269,13 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void health(Health before, Health now) {
-    Set<String> changed = hosts.take(now);
+    Set<String> changed = hosts.take(now, era.getAsInt());
     for (String host : changed) {
       if (ledger.format() >= FORMAT_WITH_CATCH_UPS
-          && hosts.wasEverSteady(host)
+          && hosts.wasSteadyIn(host, era.getAsInt())
           && lacksCatchUp(host)) {
-        leadership.send(Stored.write(Restores.caughtUp(host, ledger.appliedIndex())));
+        leadership.send(
+            Stored.write(Restores.caughtUp(host, ledger.appliedIndex(), era.getAsInt())));
       }
     }
     if (!changed.isEmpty()) {

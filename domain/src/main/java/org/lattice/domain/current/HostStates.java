@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
@@ -38,7 +39,8 @@ final class HostStates {
    */
   private final Map<String, Long> steadyNanos = new HashMap<>();
 
-  private final Set<String> everSteady = new HashSet<>();
+  /** The log's era when each host last was. */
+  private final Map<String, Integer> steadyEras = new HashMap<>();
 
   private Set<String> confirmed = Set.of();
   private Set<String> lacking = Set.of();
@@ -50,7 +52,7 @@ final class HostStates {
   }
 
   /** Returns the hosts of which that is news. */
-  Set<String> take(Health health) {
+  Set<String> take(Health health, int era) {
     Set<String> now = Set.copyOf(health.getConfirmedList());
     Set<String> lackingNow = Set.copyOf(health.getLackingList());
     Set<String> changed = new HashSet<>(Sets.symmetricDifference(confirmed, now));
@@ -61,7 +63,9 @@ final class HostStates {
       if (!lackingNow.contains(host)
           && (lacking.contains(host) || !steadyNanos.containsKey(host))) {
         steadyNanos.put(host, loop.nanos());
-        everSteady.add(host);
+      }
+      if (!lackingNow.contains(host)) {
+        steadyEras.put(host, era);
       }
     }
     for (String host : confirmed) {
@@ -89,7 +93,12 @@ final class HostStates {
 
   /** Whether nothing of the host's was missing at some time since this node started. */
   boolean wasEverSteady(String host) {
-    return everSteady.contains(host);
+    return steadyEras.containsKey(host);
+  }
+
+  /** The same, in this era. An override may lose what had arrived, while the node runs on. */
+  boolean wasSteadyIn(String host, int era) {
+    return Objects.equals(steadyEras.get(host), era);
   }
 
   boolean isUnreachable(String host) {

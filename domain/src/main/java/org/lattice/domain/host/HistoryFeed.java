@@ -251,7 +251,7 @@ final class HistoryFeed {
       return false; // The listing will start before this change.
     }
     Unsent entry = recipient.unsent == null || recipient.unsent.finished ? null : recipient.unsent;
-    if (entry == null && watched && kind != RecentChanges.Kind.HEAVY && mayGoAtOnce()) {
+    if (entry == null && watched && !kind.heavy() && mayGoAtOnce()) {
       boolean first = directBytes == 0;
       directBytes += segment.bytes().size();
       link.out().addSegments(segment.bytes());
@@ -273,8 +273,12 @@ final class HistoryFeed {
       unnamed.add(entry);
     }
     if (!watched) {
-      boolean news = kind == RecentChanges.Kind.NEWS || segment.outline().mentions();
-      raise(entry, news ? Urgency.DUE : Urgency.GATHERING, true);
+      boolean mentions = segment.outline().mentions();
+      // Heavy news takes its turn, or an import would keep passing all that is older.
+      raise(
+          entry,
+          kind.news() || mentions ? Urgency.DUE : Urgency.GATHERING,
+          mentions || !kind.heavy());
       return false;
     }
     if (isPaced(entry, kind)) {
@@ -341,7 +345,7 @@ final class HistoryFeed {
   /** Keystrokes keep coming however low the pace is, so they leave it if it falls behind them. */
   private boolean isPaced(Unsent entry, RecentChanges.Kind kind) {
     if (entry.urgency != Urgency.URGENT) {
-      return kind == RecentChanges.Kind.HEAVY;
+      return kind.heavy();
     }
     return loop.nanos() - entry.queuedNanos < LONGEST_PACED_NANOS || !isTyped(entry);
   }

@@ -57,14 +57,13 @@ final class RecentChanges {
 
   private long bytes;
 
-  /** How a change should travel. */
-  enum Kind {
-    /** It is small, and the first after a lull or a change of participants. */
-    NEWS,
-    /** Its conversation sends little, or only what a crowd types. */
-    LIGHT,
-    HEAVY
-  }
+  /**
+   * How a change should travel.
+   *
+   * @param news it is the first after a lull, or a change of participants
+   * @param heavy its conversation sends much, and more than what a crowd types
+   */
+  record Kind(boolean news, boolean heavy) {}
 
   private static final class Activity {
     final ArrayDeque<Segment> segments = new ArrayDeque<>(2);
@@ -125,19 +124,18 @@ final class RecentChanges {
       expire();
     }
     expiry.roughlyWithin(SECOND);
+    boolean heavy = false;
     if (activity.excessBytes > LIGHT_BURST_BYTES) {
       if (activity.typists == null) {
         activity.typists = new Typists(segment.after(), now);
       }
       activity.typists.add(segment, now);
       // On a thin link even typing is paced, so that a crowd does not hold up everyone else.
-      if (!activity.typists.areOnlyTyping(now) || linkIsThin.getAsBoolean()) {
-        return Kind.HEAVY;
-      }
+      heavy = !activity.typists.areOnlyTyping(now) || linkIsThin.getAsBoolean();
     } else {
       activity.typists = null;
     }
-    return lull || !segment.outline().messagesOnly() ? Kind.NEWS : Kind.LIGHT;
+    return new Kind(lull || !segment.outline().messagesOnly(), heavy);
   }
 
   /** Of a conversation that has just been added to. */

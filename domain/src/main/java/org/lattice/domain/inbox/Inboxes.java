@@ -1,5 +1,6 @@
 package org.lattice.domain.inbox;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.lattice.domain.budget.Loads;
@@ -59,6 +60,13 @@ public final class Inboxes {
   public CompletableFuture<Portion.Prospect> prospect(
       String address, InboxQuery query, Stretch stretch) {
     return new Listing(listingParts, this, address, query, stretch, _ -> {}).prospect();
+  }
+
+  /** The account's last changed conversations, of which none is read. */
+  public CompletableFuture<List<String>> latest(String address, int most) {
+    Stretch all = new Stretch(Point.TOP, null, Stretch.NOT_BEGUN, _ -> false);
+    return prospect(address, new InboxQuery("", null, "", most), all)
+        .thenApply(found -> found.next().stream().map(Point::conversation).toList());
   }
 
   /** About how much memory a listing of the account's inbox takes. */

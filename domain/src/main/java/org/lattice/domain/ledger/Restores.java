@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -44,15 +46,18 @@ public final class Restores {
     return sinceIndex != NEVER;
   }
 
-  /** Says that the copies had all of a host's history at that entry of the log. */
-  public static Row caughtUp(String host, long index) {
-    return Stored.put(Keys.RESTORED.of(host), Stored.wrap(Longs.toByteArray(index)));
+  /** Says that the copies had all of a host's history at that entry of the log, in that era. */
+  public static Row caughtUp(String host, long index, int era) {
+    byte[] row = Bytes.concat(Longs.toByteArray(index), Ints.toByteArray(era));
+    return Stored.put(Keys.RESTORED.of(host), Stored.wrap(row));
   }
 
-  /** Whether that has been said since the last restore before this entry. */
-  public boolean hasCaughtUp(String host, long index) {
+  /** Whether that has been said in this era, and since the last restore before this entry. */
+  public boolean hasCaughtUp(String host, long index, int era) {
     byte[] row = store.get(Keys.RESTORED.of(host));
-    return row != null && !lieBetween(index(row), index);
+    return row != null
+        && !lieBetween(index(row), index)
+        && Stored.wrap(row).endsWith(Stored.wrap(Ints.toByteArray(era)));
   }
 
   /** The first version whose number may have been another entry's. It may be yet to come. */

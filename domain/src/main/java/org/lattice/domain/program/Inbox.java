@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.lattice.domain.current.Copies;
 import org.lattice.domain.inbox.Filter;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
@@ -77,7 +79,8 @@ public final class Inbox {
   CompletableFuture<Portion> portion(
       Services services, InboxQuery query, Stretch stretch, boolean counting) {
     if (counting) {
-      return services.inboxes().list(address, query, stretch, _ -> {});
+      return catchUp(services, query, stretch, true)
+          .thenCompose(_ -> services.inboxes().list(address, query, stretch, _ -> {}));
     }
     Freshness freshness = new Freshness(domain, services, address);
     return catchUp(services, query, stretch, counting)
@@ -98,9 +101,17 @@ public final class Inbox {
 
   private CompletableFuture<Void> catchUp(
       Services services, InboxQuery query, Stretch stretch, boolean counting) {
-    return counting || stretch.isBegun() || query.crowded().getAsBoolean()
-        ? completedFuture(null)
-        : services.copies().catchUpInbox(address);
+    boolean onlyIds = counting && !query.filter().equals(COUNTED);
+    if (onlyIds || stretch.isBegun() || query.crowded().getAsBoolean()) {
+      return completedFuture(null);
+    }
+    Copies copies = services.copies();
+    return copies.knowsBusyCopies()
+        ? copies.catchUpInbox(address, List.of())
+        : services
+            .inboxes()
+            .latest(address, Copies.MOST_BUSY)
+            .thenCompose(latest -> copies.catchUpInbox(address, latest));
   }
 
   /**
@@ -129,7 +140,12 @@ public final class Inbox {
   }
 
   public CompletableFuture<Unread> unread() {
-    InboxQuery query = new InboxQuery("", null, COUNTED, "", MOST_COUNTED, () -> false);
+    return unread(() -> false);
+  }
+
+  /** See {@link InboxQuery#crowded}. */
+  public CompletableFuture<Unread> unread(BooleanSupplier crowded) {
+    InboxQuery query = new InboxQuery("", null, COUNTED, "", MOST_COUNTED, crowded);
     return page(query, true)
         .thenApply(
             page ->

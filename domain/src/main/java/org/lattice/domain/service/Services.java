@@ -125,7 +125,7 @@ public final class Services {
     files =
         new ShardFiles(
             new FileParts(scope, ledger, leadership, calls, gathering), environment, settings);
-    copies = new Copies(scope, ledger, leadership, calls);
+    copies = new Copies(scope, ledger, leadership, calls, () -> environment.log().status().era());
     SessionParts parts =
         new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
     views = new Views(parts, settings.budget(), new Strangers(scope, ledger, sharedInvitations));
@@ -172,6 +172,7 @@ public final class Services {
   /** Starts from a store that is complete up to a log index. */
   public void open(long index) {
     ledger.open(index);
+    copies.open(index);
     mapLog.open();
     sessions.open();
     muster.open();

@@ -82,7 +82,9 @@ final class InboxCalls {
   }
 
   static CompletableFuture<Response> unread(Call call) {
-    return new Inbox(call.domain(), call.address()).unread().thenApply(Bodies::json);
+    return new Inbox(call.domain(), call.address())
+        .unread(call.server().queue()::isCrowded)
+        .thenApply(Bodies::json);
   }
 
   static CompletableFuture<Response> markRead(Call call) {
