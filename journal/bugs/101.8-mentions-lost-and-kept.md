@@ -11,4 +11,6 @@
 
 **Cost.** An unread mention by format takes a read of history and a walk of its message.
 
-**What remains.** Rows that 0.4.0 left out stay out. A delta that formats over 64 mentions of one person in one message is judged as before.
+**What remains.** Rows that 0.4.0 left out stay out.
+
+**Over 64 in one delta** were at first taken to cover the whole message, since moving every range for every insert is quadratic. So a deleted one stayed unread beside an older one. `FormattedItems` joins halves of the delta instead, and has no limit. Two cases in `MentionsTest` failed before, and `FormattedItemsTest` compares it with a list.

@@ -100,6 +100,32 @@ class MentionsTest extends ShardStory {
     assertThat(mentionOf(BOB).by()).as("once it is pasted").isEqualTo(CAROL);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyThatOneDeltaMadeByFormattingGoWithTheirWords(boolean thenTypes) {
+    mention(alice, BOB);
+    type(alice, "x ".repeat(100));
+    awaitSaved(alice);
+    markRead(BOB, alice.version());
+    OpenConversation carol = federation.user(CAROL).open(id);
+    int first = thenTypes ? 10 : 5;
+    carol.edit(
+        edit -> {
+          for (int i = 0; i < 100; i++) {
+            edit.format(FIRST_MESSAGE, 5 + 2 * i, 1, Attributes.of(Mentions.KEY, BOB));
+          }
+          if (thenTypes) {
+            edit.insert(FIRST_MESSAGE, 5, " and ", Attributes.NONE);
+          }
+        });
+    assertThat(mentionOf(BOB).by()).isEqualTo(CAROL);
+
+    carol.edit(edit -> edit.delete(FIRST_MESSAGE, first, 198));
+    assertThat(list(BOB, MENTIONED)).as("while the last is there").hasSize(1);
+    carol.edit(edit -> edit.delete(FIRST_MESSAGE, first, 1));
+    assertThat(list(BOB, MENTIONED)).isEmpty();
+  }
+
   @Test
   void aBacklogMentionsThoseWhoTookPartAtEachVersion() {
     converge();
