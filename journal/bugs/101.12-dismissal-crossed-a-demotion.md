@@ -8,4 +8,6 @@
 
 **Test.** `CrossedDismissalTest`, as editor and as reader, which failed before, and `leaving_is_forbidden_after_a_demotion.py`.
 
-**Cost.** A round trip more in that case. A hand-back that crosses a second change of role is still refused.
+**Cost.** A round trip more in that case.
+
+**A second change of role** that crossed the hand-back had it refused for good. The dismissal's row now stays until a hand-back is saved or none fits, and the leader tries up to eight, each under an id that follows from the last. What a log entry does is unchanged. Two cases in `CrossedDismissalTest` failed before. While a hand-back is held, the leader looks at its conversation once a second.

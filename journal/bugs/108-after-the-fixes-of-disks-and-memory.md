@@ -16,5 +16,15 @@ For the hung reads we first had a node resign that waited for one entry. The wai
 
 **Tests.** `FailingDiskTest`, `SmallHeapsTest` and `ExpiredCallerTest`, each seen to fail, and the tester's scripts. Hung reads were only simulated.
 
-**What remains.** A write by someone who has left a conversation that is too large still gets 503, since only the document shows whether it is a repeat. `who_left_a_conversation_too_large_gets_503_for_good.py` shows that.
-In such a conversation the follower also acts on no block and states no standing (108.7), since a review needs the document. We made no attempt at that.
+## 108.2's writes, and 108.7
+
+Both needed the document for a few facts that the history also has.
+
+- **Writes by someone who has left got 503.** Only the document showed whether a key had been used. `BlindOutsider` searches the history for it. If it has made no delta, the write is a stranger's: 404, and its key is used up.
+- **The follower acted on no block and stated no standing.** A review needs only a `Roster`, which `SkimmedRoster` reads from the history. That also deleted the special case by which a last owner's dismissal got no heir there.
+
+**Tests.** Five cases in `SmallHeapsTest`, which failed before, one there that a saved write is not denied, `SkimmedRosterTest` against the document, and both scripts.
+
+**Cost.** Each such write reads the whole history once, between other work. So does each leader for its first review there, and other reviews wait meanwhile. Rosters take up to a 32nd of the heap for each shard that a node leads, and one that is larger than that is not reviewed.
+
+**What remains.** The repeat of a write other than a departure that was saved, held or refused there gets 503, as a member's does. Only the document can tell whether it is the same request.

@@ -16,4 +16,4 @@ Letting sessions run on the part of the document that fits lost: every answer of
 
 **Cost.** Such a departure reads the whole history once, between other work.
 
-**Limits.** It names no heir, so a last owner gets `last_owner`. The app leaves only what it has open, so there one archives instead. A hosted conversation on a node that has shrunk takes no delta at all, as the limits say.
+**Limits.** The app leaves only what it has open, so there one archives instead. A hosted conversation on a node that has shrunk takes no delta at all, as the limits say.

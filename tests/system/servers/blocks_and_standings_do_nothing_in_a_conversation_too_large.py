@@ -1,8 +1,6 @@
 """In a conversation too large for it, a follower neither acts on a block nor states a standing.
 
 With --control Bob's node has room for it.
-
-Tags: known issue
 """
 
 import os

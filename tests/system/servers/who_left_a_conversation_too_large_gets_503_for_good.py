@@ -1,8 +1,6 @@
 """Whoever has left a conversation that is too large for the node gets 503 for good, not 404.
 
 With --control Bob's node has room for it.
-
-Tags: known issue
 """
 
 import os

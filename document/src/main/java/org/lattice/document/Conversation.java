@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The server's document: a conversation at the head of its history. It holds what is needed to
  * check and rebase a delta from any earlier version, so it never reads history.
  */
-public final class Conversation extends Document {
+public final class Conversation extends Document implements Roster {
   private static final String FIRST_HASH_PREFIX = "lattice-conversation-1:";
 
   private static final int EMPTY_BYTES = 900;
@@ -92,6 +92,7 @@ public final class Conversation extends Document {
     return new FrozenConversation(this);
   }
 
+  @Override
   public String id() {
     return id;
   }
@@ -303,17 +304,17 @@ public final class Conversation extends Document {
     message.items.countIn(footprint);
   }
 
-  /** The number of the writer's last applied delta, or 0. */
+  @Override
   public long lastNumber(WriterId writer) {
     return writers.get(writer).number;
   }
 
-  /** The version of the writer's last applied delta, or 0 if that is not known. */
+  @Override
   public long lastVersion(WriterId writer) {
     return writers.get(writer).version;
   }
 
-  /** The versions of the last deltas of the author's newest writers, up to {@code most}. */
+  @Override
   public List<Integer> lastVersionsOf(String author, int most) {
     return writers.lastVersionsOf(author, most);
   }
@@ -328,12 +329,12 @@ public final class Conversation extends Document {
     return participants.roles();
   }
 
-  /** The participants whose standing is not {@link Standing#PRESENT}. Not part of the content. */
+  @Override
   public Map<String, Standing> absent() {
     return participants.absent();
   }
 
-  /** Whether no owner is present, so that another participant may become one. */
+  @Override
   public boolean isOrphaned() {
     return participants.mayTakeOver(Role.EDITOR);
   }
@@ -343,7 +344,7 @@ public final class Conversation extends Document {
     return writers.authors();
   }
 
-  /** The domains of {@link #authors}. */
+  @Override
   public Set<String> authorDomains() {
     return authors().stream().map(Names::domainOf).collect(toSet());
   }

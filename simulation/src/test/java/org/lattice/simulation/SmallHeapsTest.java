@@ -4,11 +4,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,18 +21,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
+import org.lattice.document.Span;
+import org.lattice.document.Standing;
+import org.lattice.domain.admin.BlockList;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.inbox.Choices;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Attentions;
 import org.lattice.domain.program.Change;
@@ -39,6 +48,7 @@ import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.setup.Settings;
+import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -47,6 +57,10 @@ class SmallHeapsTest {
   private static final Budget SMALL = new Budget(16 << 20);
   private static final String ALICE = "alice@a.test";
   private static final String BOB = "bob@b.test";
+  private static final String EVE = "eve@b.test";
+  private static final String NOBODY = "nobody@b.test";
+  private static final Change LEAVE = new Change.Plain(List.of(new Op.RemoveParticipant(BOB)));
+  private static final List<Span> HELLO = List.of(new Span("Hello.", Attributes.NONE));
   private static final String PASTE = "λ".repeat(100_000);
 
   @ParameterizedTest
@@ -206,6 +220,114 @@ class SmallHeapsTest {
     assertThat(read.exceptionNow()).isInstanceOf(DeniedException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWritesOfOneWhoIsNoLongerInItAreNotFound(boolean split) {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    if (split) {
+      var _ = federation.domain("b.test").call(root -> root.operator().halve(0));
+    }
+    String id = shareTooLarge(federation);
+    assertSucceeds(federation, bobsWrite(federation, id, "leave").apply(id, LEAVE));
+
+    assertNotFound(federation, bobsWrite(federation, id, "again").apply(id, LEAVE));
+    assertNotFound(federation, bobsWrite(federation, id, "post").post(id, 0, HELLO));
+    assertNotFound(federation, bobsWrite(federation, id, "post").post(id, 0, HELLO));
+    assertSucceeds(federation, bobsWrite(federation, id, "leave").apply(id, LEAVE));
+
+    OpenConversation pad = federation.user(ALICE).open(id);
+    var _ = pad.edit(editor -> editor.setParticipant(BOB, Role.EDITOR));
+    federation.runFor(ofSeconds(5));
+    assertNotFound(federation, bobsWrite(federation, id, "again").apply(id, LEAVE));
+    assertThat(pad.document().role(BOB)).isEqualTo(Role.EDITOR);
+  }
+
+  @Test
+  void aWriteThatWasSavedBeforeItGrewIsNotDenied() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = create(federation, "large", 0);
+    assertSucceeds(federation, bobsWrite(federation, id, "post").post(id, 0, HELLO));
+    OpenConversation pad = federation.user(ALICE).open(id);
+    paste(federation, pad, 9);
+    var _ = pad.edit(editor -> editor.removeParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+
+    var repeat = bobsWrite(federation, id, "post").post(id, 0, HELLO);
+
+    federation.await("it is answered", repeat::isDone);
+    assertThat(repeat.exceptionNow()).isInstanceOf(UnavailableException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerActsOnBlocksAndStatesStandingsInWhatIsTooLargeForIt(boolean restarts) {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    SimulatedDomain follower = federation.domain("b.test");
+    federation.account(EVE);
+    var _ = follower.call(root -> new BlockList(root, EVE).add(ALICE, 0));
+    String id = shareTooLarge(federation);
+    OpenConversation pad = federation.user(ALICE).open(id);
+    var _ =
+        pad.edit(
+            editor ->
+                editor
+                    .setParticipant(EVE, Role.EDITOR)
+                    .setParticipant(NOBODY, Role.EDITOR)
+                    .setParticipant(BOB, Role.OWNER));
+    federation.runFor(ofMillis(300));
+    var _ = follower.call(root -> root.accounts().disable("bob"));
+    if (restarts) {
+      follower.nodes().forEach(SimulatedNode::restart);
+    }
+    federation.runFor(ofSeconds(30));
+
+    assertThat(atHost(federation, id, Conversation::participants)).doesNotContainKey(EVE);
+    assertThat(atHost(federation, id, Conversation::absent))
+        .isEqualTo(Map.of(BOB, Standing.DISABLED, NOBODY, Standing.UNKNOWN));
+
+    var _ = follower.call(root -> root.accounts().enable("bob"));
+    federation.runFor(ofSeconds(10));
+    assertThat(atHost(federation, id, Conversation::absent)).containsOnlyKeys(NOBODY);
+    Store store = requireNonNull(follower.leader().domain().services()).ledger().store();
+    for (Keys table : List.of(Keys.REVIEW, Keys.LATE_REVIEW)) {
+      store.scan(table.of(), Keys.end(table.of()), (_, _) -> fail("a review is left"));
+    }
+  }
+
+  @Test
+  void aGuestWhoWasMadeItsLastOwnerHandsItBack() {
+    Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
+    String id = shareTooLarge(federation);
+    OpenConversation pad = federation.user(ALICE).open(id);
+    var _ =
+        pad.edit(
+            editor -> editor.setParticipant(BOB, Role.OWNER).setParticipant(ALICE, Role.EDITOR));
+    federation.runFor(ofSeconds(5));
+
+    var departure = bobsWrite(federation, id, "leave").apply(id, LEAVE);
+
+    assertSucceeds(federation, departure);
+    assertThat(departure.join()).isInstanceOf(Outcome.Saved.class);
+    assertThat(atHost(federation, id, Conversation::participants))
+        .isEqualTo(Map.of(ALICE, Role.OWNER));
+  }
+
+  private static <T> T atHost(Federation federation, String id, Function<Conversation, T> reader) {
+    return federation.domain("a.test").call(root -> new Reads(root, ALICE).document(id, reader));
+  }
+
+  private static Write bobsWrite(Federation federation, String id, String key) {
+    SimulatedNode node = federation.domain("b.test").leader();
+    var caller = new Write.Caller(BOB, federation.account(BOB).token(), key, 10_000);
+    return new Write(node.domainOf(id), node.process(), caller);
+  }
+
+  private static void assertNotFound(Federation federation, CompletableFuture<?> call) {
+    federation.await("it is answered", call::isDone);
+    assertThat(call.exceptionNow())
+        .matches(failure -> DeniedException.hasCode(failure, DeniedException.NOT_FOUND));
+  }
+
   @Test
   void aMemberMarksReadAConversationThatIsTooLargeForItsNode() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));
@@ -363,12 +485,16 @@ class SmallHeapsTest {
 
   private static String create(Federation federation, String name, int pastes) {
     OpenConversation pad = federation.user(ALICE).create(name, ">", List.of(BOB));
-    for (int i = 0; i < pastes; i++) {
+    paste(federation, pad, pastes);
+    pad.close();
+    return pad.id();
+  }
+
+  private static void paste(Federation federation, OpenConversation pad, int times) {
+    for (int i = 0; i < times; i++) {
       User.type(pad, PASTE);
       federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
     }
-    pad.close();
-    return pad.id();
   }
 
   private static ConversationCopy copy(SimulatedNode node, String id) {

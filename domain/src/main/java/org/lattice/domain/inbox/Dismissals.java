@@ -2,10 +2,10 @@ package org.lattice.domain.inbox;
 
 import java.util.List;
 import java.util.Optional;
-import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.Roster;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
@@ -20,13 +20,13 @@ public final class Dismissals {
   private static final int MOST_IN_A_ROW = 16;
 
   private final Ledger ledger;
-  private final Conversation document;
+  private final Roster roster;
   private final ConversationCopy copy;
 
-  public Dismissals(Ledger ledger, Conversation document) {
+  public Dismissals(Ledger ledger, Roster roster) {
     this.ledger = ledger;
-    this.document = document;
-    this.copy = ledger.conversation(document.id());
+    this.roster = roster;
+    this.copy = ledger.conversation(roster.id());
   }
 
   /** What a writer's only delta should do, or did, if it is asked for these operations. */
@@ -37,8 +37,8 @@ public final class Dismissals {
       return ops;
     }
     Delta first =
-        document.lastNumber(writer) > 0
-            ? Departures.deltaAt(ledger, copy, document.lastVersion(writer))
+        roster.lastNumber(writer) > 0
+            ? Departures.deltaAt(ledger, copy, roster.lastVersion(writer))
             : copy.outbox().find(writer, 1);
     if (first != null) {
       return Departures.is(first) ? first.ops() : ops;
@@ -51,17 +51,17 @@ public final class Dismissals {
 
   /** Whether the account has done more in it than dismiss invitations. */
   boolean hasWritten(String address) {
-    return !document.lastVersionsOf(address, MOST_IN_A_ROW).stream()
+    return !roster.lastVersionsOf(address, MOST_IN_A_ROW).stream()
         .map(version -> Departures.deltaAt(ledger, copy, version))
         .allMatch(Departures::is);
   }
 
   /** Whom the account's dismissal must make owner, if anyone. */
   public Optional<String> heirOf(String address) {
-    return document.role(address) != Role.OWNER || hasWritten(address)
+    return roster.role(address) != Role.OWNER || hasWritten(address)
         ? Optional.empty()
-        : Departures.heirs(ledger, document, address)
+        : Departures.heirs(ledger, roster, address)
             .findFirst()
-            .filter(heir -> document.role(heir) != Role.OWNER);
+            .filter(heir -> roster.role(heir) != Role.OWNER);
   }
 }

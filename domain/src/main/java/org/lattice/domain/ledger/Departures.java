@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
+import org.lattice.document.Roster;
 import org.lattice.document.Standing;
 import org.lattice.protocol.Version;
 
@@ -47,31 +47,31 @@ public final class Departures {
    * Those who could take over from an owner: the highest role first, and in it the creator.
    * Accounts that this domain has disabled come last.
    */
-  public static Stream<String> heirs(Ledger ledger, Conversation document, String owner) {
-    ConversationCopy copy = ledger.conversation(document.id());
+  public static Stream<String> heirs(Ledger ledger, Roster roster, String owner) {
+    ConversationCopy copy = ledger.conversation(roster.id());
     String creator = deltaAt(ledger, copy, 1).writer().author();
-    return document.participants().keySet().stream()
-        .filter(other -> !other.equals(owner) && !document.absent().containsKey(other))
+    return roster.participants().keySet().stream()
+        .filter(other -> !other.equals(owner) && !roster.absent().containsKey(other))
         .sorted(
             Comparator.comparing((String other) -> !isDisabled(ledger, copy, other))
-                .thenComparing(other -> requireNonNull(document.role(other)))
+                .thenComparing(other -> requireNonNull(roster.role(other)))
                 .thenComparing(creator::equals)
                 .reversed())
         .filter(
             other ->
                 copy.outbox().removersOf(other).stream()
-                    .noneMatch(author -> mayRemove(document, author, other)));
+                    .noneMatch(author -> mayRemove(roster, author, other)));
   }
 
   private static boolean isDisabled(Ledger ledger, ConversationCopy copy, String address) {
     return copy.isLocal(address) && ledger.invitations().standing(address) == Standing.DISABLED;
   }
 
-  private static boolean mayRemove(Conversation document, String author, String other) {
-    Role role = document.role(author);
+  private static boolean mayRemove(Roster roster, String author, String other) {
+    Role role = roster.role(author);
     return author.equals(other)
         || role == Role.OWNER
-        || (role == Role.EDITOR && document.role(other) != Role.OWNER);
+        || (role == Role.EDITOR && roster.role(other) != Role.OWNER);
   }
 
   public static Delta deltaAt(Ledger ledger, ConversationCopy copy, long version) {

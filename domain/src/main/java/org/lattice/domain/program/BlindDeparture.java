@@ -14,14 +14,12 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
-import org.lattice.domain.ledger.HandBacks;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.service.Services;
-import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 
 /**
@@ -38,11 +36,7 @@ final class BlindDeparture {
   private final String conversation;
   private final Delta delta;
   private final long startNanos;
-
-  /** The writer has no entry up to this version, in the history as of {@link #retreatIndex}. */
-  private long searched;
-
-  private long retreatIndex;
+  private final WriterSearch search;
   private boolean resting;
 
   BlindDeparture(Services services, Write.Caller caller, WriterId writer, String conversation) {
@@ -53,6 +47,7 @@ final class BlindDeparture {
     List<Op> ops = List.of(new Op.RemoveParticipant(caller.address()));
     this.delta =
         Delta.of(writer, 1, 0, Conversation.firstHash(conversation), ByteString.EMPTY, ops);
+    this.search = new WriterSearch(writer);
     this.startNanos = services.loop().nanos();
   }
 
@@ -71,12 +66,8 @@ final class BlindDeparture {
 
   private void step(CompletableFuture<Outcome> result) {
     ConversationCopy copy = ledger.conversation(conversation);
-    if (retreatIndex != copy.retreatIndex() || searched > copy.version()) {
-      retreatIndex = copy.retreatIndex();
-      searched = 0;
-    }
     try {
-      Outcome outcome = searched < copy.version() ? search(copy) : submit(copy);
+      Outcome outcome = search.isInVain(copy) ? submit(copy) : search(copy);
       if (outcome != null) {
         result.complete(outcome);
       }
@@ -86,17 +77,13 @@ final class BlindDeparture {
   }
 
   private @Nullable Outcome search(ConversationCopy copy) {
-    WriterId handBack = HandBacks.writerAfter(delta.writer());
-    Segment segment = ledger.histories().after(copy, searched);
-    for (Version version : segment.versionsAfter(searched)) {
-      if (version.writer().equals(delta.writer()) || version.writer().equals(handBack)) {
-        requireSameRequest(
-            version.writer().equals(handBack) || isDeparture(version.entry().delta()));
-        return new Outcome.Saved(version.number(), version.hash());
-      }
+    Version version = search.step(ledger, copy);
+    if (version == null) {
+      return null;
     }
-    searched = segment.end();
-    return null;
+    boolean isHandBack = !version.writer().equals(delta.writer());
+    requireSameRequest(isHandBack || isDeparture(version.entry().delta()));
+    return new Outcome.Saved(version.number(), version.hash());
   }
 
   private @Nullable Outcome submit(ConversationCopy copy) {
@@ -105,7 +92,8 @@ final class BlindDeparture {
     long waitedNanos = services.loop().nanos() - startNanos;
     boolean waits = waitedNanos < caller.waitMillis() * MILLI;
     if (refused != null) {
-      Outcome outcome = DismissalOutcome.unsaved(ledger, copy, searched, delta.writer(), refused);
+      Outcome outcome =
+          DismissalOutcome.unsaved(ledger, copy, copy.version(), delta.writer(), refused);
       return waits && outcome instanceof Outcome.Held ? null : outcome;
     }
     Delta held = copy.outbox().find(delta.writer(), 1);
@@ -117,7 +105,7 @@ final class BlindDeparture {
     if (!ledger.access().lists(copy, caller.address())) {
       throw new NoRoomException(conversation);
     }
-    services.leadership().send(hold());
+    services.leadership().send(hold(copy.version()));
     if (waitedNanos > Submission.GIVE_UP_NANOS) {
       throw Submission.unanswered();
     }
@@ -143,7 +131,7 @@ final class BlindDeparture {
     return new Outcome.Refused(refusal.getCode(), refusal.getReason());
   }
 
-  private Command hold() {
+  private Command hold(long seen) {
     return Command.newBuilder()
         .setConversation(conversation)
         .setToken(Tokens.key(caller.token()))
@@ -151,7 +139,7 @@ final class BlindDeparture {
             Hold.newBuilder()
                 .setDelta(delta.bytes())
                 .setCommitFirst(true)
-                .setSeenVersion(searched)
+                .setSeenVersion(seen)
                 .setTimeMs(services.loop().wallMillis()))
         .build();
   }

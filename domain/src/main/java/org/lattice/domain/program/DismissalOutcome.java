@@ -17,13 +17,14 @@ record DismissalOutcome(Reads reads, Loop loop, WriterId dismissal, long waitUnt
   private static final long LOOK_NANOS = 100 * MILLI;
 
   static @Nullable Outcome handedBack(Ledger ledger, Conversation document, WriterId dismissal) {
-    WriterId writer = HandBacks.writerAfter(dismissal);
-    if (document.lastNumber(writer) == 0) {
-      return null;
+    for (WriterId writer : HandBacks.writersAfter(dismissal)) {
+      if (document.lastNumber(writer) > 0) {
+        long version = document.lastVersion(writer);
+        return new Outcome.Saved(
+            version, ledger.histories().hashAt(ledger.conversation(document.id()), version));
+      }
     }
-    long version = document.lastVersion(writer);
-    return new Outcome.Saved(
-        version, ledger.histories().hashAt(ledger.conversation(document.id()), version));
+    return null;
   }
 
   /** {@code first} is the outcome of the dismissal's own delta. */
@@ -56,11 +57,16 @@ record DismissalOutcome(Reads reads, Loop loop, WriterId dismissal, long waitUnt
   /** Of one that was refused, and has no hand-back in the history up to {@code seen}. */
   static Outcome unsaved(
       Ledger ledger, ConversationCopy copy, long seen, WriterId dismissal, Outcome first) {
-    WriterId writer = HandBacks.writerAfter(dismissal);
-    var refusal = ledger.refusals().of(copy, writer);
-    if (refusal != null) {
-      return new Outcome.Refused(refusal.getCode(), refusal.getReason());
+    Outcome last = first;
+    for (WriterId writer : HandBacks.writersAfter(dismissal)) {
+      var refusal = ledger.refusals().of(copy, writer);
+      if (refusal != null) {
+        last = new Outcome.Refused(refusal.getCode(), refusal.getReason());
+        if (!HandBacks.crossedARole(ledger, copy, writer)) {
+          return last;
+        }
+      }
     }
-    return HandBacks.mayFollow(ledger, copy, seen, dismissal) ? new Outcome.Held() : first;
+    return HandBacks.mayFollow(ledger, copy, seen, dismissal) ? new Outcome.Held() : last;
   }
 }

@@ -55,6 +55,7 @@ public final class Write {
   private final Loop loop;
   private final Caller caller;
   private final WriterId writer;
+  private final BlindOutsider outsider;
 
   /**
    * Who writes.
@@ -90,6 +91,7 @@ public final class Write {
     this.loop = loop;
     this.caller = caller;
     this.writer = new WriterId(caller.address(), id("writer"));
+    this.outsider = new BlindOutsider(writer);
   }
 
   /** The id for a message that this write adds. */
@@ -313,7 +315,8 @@ public final class Write {
             throw Submission.unanswered(); // What has yet to come back may hold the first try.
           }
           boolean stranger = !services.ledger().access().wasInvited(copy, caller.address());
-          long seen = stranger ? copy.version() : document.version();
+          boolean blind = stranger || services.ledger().documents().isTooLarge(copy);
+          long seen = blind ? copy.version() : document.version();
           CompletableFuture<Void> logged =
               isRepeat(services, document)
                   ? completedFuture(null)
@@ -553,7 +556,7 @@ public final class Write {
 
   private <T> CompletableFuture<T> withDocument(
       String conversation, BiFunction<Services, Conversation, CompletableFuture<T>> write) {
-    return new Reads(domain, caller.address()).startUnchecked(conversation, write);
+    return outsider.start(new Reads(domain, caller.address()), conversation, write);
   }
 
   /** The delta of a new write, and then those that its first try may have made instead. */

@@ -4,10 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
+import org.lattice.document.Roster;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Blocks;
@@ -30,20 +30,19 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
   /** Two clocks and a link date an invitation, so a block that was lifted spares so much more. */
   private static final long DOUBT_MILLIS = 600_000;
 
-  /** Returns whether more is to be done. The conversation's document is checked. */
-  boolean step(ConversationCopy copy, String address, Consumer<Delta> submit) {
+  /** Returns whether more is to be done. The roster is at the copy's head. */
+  boolean step(ConversationCopy copy, Roster roster, String address, Consumer<Delta> submit) {
     long version = Blocks.declinedAt(ledger.store(), copy.id(), address);
     if (version == 0 || version > copy.version()) {
       return false;
     }
-    Conversation document = ledger.documents().of(copy);
     ByteString hash = ledger.histories().hashAt(copy, version);
     Delta plain = Declining.of(address, version, hash, null);
     var refusal = ledger.refusals().of(copy, plain.writer());
     if (refusal != null && !refusal.getCode().equals(Refusal.LAST_OWNER)) {
       return false;
     }
-    long own = document.lastVersionsOf(address, 1).stream().findFirst().orElse(0);
+    long own = roster.lastVersionsOf(address, 1).stream().findFirst().orElse(0);
     if (own > version && Declining.is(Departures.deltaAt(ledger, copy, own))) {
       return false;
     }
@@ -73,11 +72,11 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     Optional<Delta> departure =
         refusal == null
             ? Optional.of(plain)
-            : Departures.heirs(ledger, document, address)
-                .filter(_ -> document.role(address) == Role.OWNER)
+            : Departures.heirs(ledger, roster, address)
+                .filter(_ -> roster.role(address) == Role.OWNER)
                 .limit(MOST_HEIRS_TRIED)
                 .map(heir -> Declining.of(address, version, hash, heir))
-                .filter(delta -> !Reviews.isTaken(ledger, copy, delta.writer()))
+                .filter(delta -> !Reviews.isTaken(ledger, copy, roster, delta.writer()))
                 .findFirst();
     departure.ifPresent(submit);
     return departure.isPresent();

@@ -16,6 +16,7 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Ops;
 import org.lattice.document.Role;
+import org.lattice.document.Roster;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.Dismissals;
@@ -41,15 +42,18 @@ final class Reviews implements Standings.Table {
   private static final int CONVERSATION_OFFSET = 1 + Long.BYTES;
 
   private final Ledger ledger;
+  private final Rosters rosters;
   private final Keys table;
   private final Consumer<Command> leader;
   private final CurrentCopies current;
   private byte[] from;
   private @Nullable EarlyInvitations early;
 
-  Reviews(Ledger ledger, Keys table, Consumer<Command> leader, CurrentCopies current) {
+  Reviews(
+      Ledger ledger, Rosters rosters, Keys table, Consumer<Command> leader, CurrentCopies current) {
     this.current = current;
     this.ledger = ledger;
+    this.rosters = rosters;
     this.table = table;
     this.leader = leader;
     this.from = table.of();
@@ -82,18 +86,18 @@ final class Reviews implements Standings.Table {
     if (awaitsRest(copy, keys)) {
       return skip();
     }
-    if (ledger.documents().isTooLarge(copy)) {
-      dismissals(copy, keys).forEach(dismissal -> settle(copy, dismissal));
-    }
     try {
-      if (ledger.documents().advance(copy)) {
+      Roster roster = rosters.atHead(copy);
+      if (roster == null) {
         return true;
       }
-      if (handsBack(copy, keys) || declines(copy, keys) || awaitsDirectory(copy, keys)) {
+      if (handsBack(copy, roster, keys)
+          || declines(copy, roster, keys)
+          || awaitsDirectory(copy, keys)) {
         return skip();
       }
-      Set<String> missing = missing(copy, keys);
-      if (mayAwaitRestore(copy, missing)) {
+      Set<String> missing = missing(copy, roster, keys);
+      if (mayAwaitRestore(roster, missing)) {
         return skip();
       }
       if (early == null || !early.isFor(copy.id(), missing)) {
@@ -105,7 +109,7 @@ final class Reviews implements Standings.Table {
       // A part of the history may show as an editor someone who is now the only owner.
       String lost = missing.stream().filter(early::contains).findFirst().orElse(null);
       if (lost == null || copy.hosted() || current.isCurrent(copy, lost)) {
-        review(copy, keys, early);
+        review(copy, roster, keys, early);
       }
       early = null;
     } catch (Documents.FailedCheck failure) {
@@ -141,11 +145,11 @@ final class Reviews implements Standings.Table {
   }
 
   /** Whether the rows must stay until someone's departure is on its way. */
-  private boolean declines(ConversationCopy copy, List<byte[]> keys) {
+  private boolean declines(ConversationCopy copy, Roster roster, List<byte[]> keys) {
     Declines declines = new Declines(ledger, leader, current);
     boolean more = false;
     for (byte[] key : keys) {
-      more |= declines.step(copy, address(copy, key), delta -> submit(copy, delta));
+      more |= declines.step(copy, roster, address(copy, key), delta -> submit(copy, delta));
     }
     return more;
   }
@@ -156,30 +160,48 @@ final class Reviews implements Standings.Table {
         .toList();
   }
 
-  private boolean handsBack(ConversationCopy copy, List<byte[]> keys) {
+  private boolean handsBack(ConversationCopy copy, Roster roster, List<byte[]> keys) {
     List<WriterId> due = dismissals(copy, keys);
-    due.forEach(dismissal -> handBack(copy, dismissal));
+    due.forEach(dismissal -> handBack(copy, roster, dismissal));
     return !due.isEmpty();
   }
 
-  private void handBack(ConversationCopy copy, WriterId dismissal) {
-    if (!isTaken(ledger, copy, HandBacks.writerAfter(dismissal))) {
-      Conversation document = ledger.documents().of(copy);
-      var heir = new Dismissals(ledger, document).heirOf(dismissal.author());
-      Role role = document.role(dismissal.author());
-      boolean fits =
-          ledger.refusals().refusedHeir(copy, dismissal) == null
-              ? heir.isPresent()
-              : role != null && role != Role.OWNER;
-      if (fits) {
-        submit(copy, HandBacks.after(ledger, copy, dismissal, heir.orElse(null)));
-      }
-      // The refusal may have overtaken the change of role.
-      if (fits || (copy.stop() == null && !current.isCurrent(copy, dismissal.author()))) {
-        return;
-      }
+  private void handBack(ConversationCopy copy, Roster roster, WriterId dismissal) {
+    List<WriterId> tries = HandBacks.writersAfter(dismissal);
+    if (tries.stream().anyMatch(one -> roster.lastNumber(one) > 0)
+        || !isUnderWay(copy, roster, dismissal, tries)) {
+      settle(copy, dismissal);
     }
-    settle(copy, dismissal);
+  }
+
+  /** Makes the next try, if the last has been refused for a change of role. */
+  private boolean isUnderWay(
+      ConversationCopy copy, Roster roster, WriterId dismissal, List<WriterId> tries) {
+    WriterId refused = dismissal;
+    for (WriterId next : tries) {
+      if (!isTaken(ledger, copy, roster, next)) {
+        return mends(copy, roster, refused, next);
+      }
+      if (!HandBacks.crossedARole(ledger, copy, next)) {
+        return copy.outbox().lastNumber(next) > 0 && copy.stop() == null;
+      }
+      refused = next;
+    }
+    return false;
+  }
+
+  private boolean mends(ConversationCopy copy, Roster roster, WriterId refused, WriterId next) {
+    var heir = new Dismissals(ledger, roster).heirOf(refused.author());
+    Role role = roster.role(refused.author());
+    boolean fits =
+        ledger.refusals().refusedHeir(copy, refused) == null
+            ? heir.isPresent()
+            : role != null && role != Role.OWNER;
+    if (fits) {
+      submit(copy, HandBacks.of(ledger, copy, next, heir.orElse(null)));
+    }
+    // The refusal may have overtaken the change of role.
+    return fits || (copy.stop() == null && !current.isCurrent(copy, refused.author()));
   }
 
   private void settle(ConversationCopy copy, WriterId dismissal) {
@@ -189,9 +211,8 @@ final class Reviews implements Standings.Table {
   /**
    * A domain without any account may have started empty by mistake. The rows stay until it has one.
    */
-  private boolean mayAwaitRestore(ConversationCopy copy, Set<String> missing) {
-    Conversation document = ledger.documents().of(copy);
-    if (missing.stream().noneMatch(address -> holdsOffTakeover(document, address))) {
+  private boolean mayAwaitRestore(Roster roster, Set<String> missing) {
+    if (missing.stream().noneMatch(address -> holdsOffTakeover(roster, address))) {
       return false;
     }
     List<byte[]> accounts = new ArrayList<>(1);
@@ -224,14 +245,13 @@ final class Reviews implements Standings.Table {
   }
 
   /** Those who would be called unknown. An operator who disables an account has settled it. */
-  private Set<String> missing(ConversationCopy copy, List<byte[]> keys) {
-    Conversation document = ledger.documents().of(copy);
+  private Set<String> missing(ConversationCopy copy, Roster roster, List<byte[]> keys) {
     Set<String> missing = new TreeSet<>();
     for (byte[] key : keys) {
       String address = address(copy, key);
-      if (document.role(address) != null
+      if (roster.role(address) != null
           && Names.isAt(address, ledger.domain())
-          && !document.absent().containsKey(address)
+          && !roster.absent().containsKey(address)
           && ledger.invitations().standing(address, copy.id()) == Standing.UNKNOWN
           && ledger.invitations().standing(address) != Standing.DISABLED) {
         missing.add(address);
@@ -244,31 +264,31 @@ final class Reviews implements Standings.Table {
    * Whether calling the address unknown would let someone else take over. For one whose account was
    * only lost, that could not be undone.
    */
-  private static boolean holdsOffTakeover(Conversation document, String address) {
-    Role role = document.role(address);
-    return role == Role.OWNER || (role == Role.EDITOR && document.isOrphaned());
+  private static boolean holdsOffTakeover(Roster roster, String address) {
+    Role role = roster.role(address);
+    return role == Role.OWNER || (role == Role.EDITOR && roster.isOrphaned());
   }
 
   private static String address(ConversationCopy copy, byte[] key) {
     return Keys.name(key, CONVERSATION_OFFSET + copy.id().length() + 1);
   }
 
-  private void review(ConversationCopy copy, List<byte[]> keys, EarlyInvitations unprovable) {
-    Conversation document = ledger.documents().of(copy);
-    Set<String> written = document.authorDomains();
+  private void review(
+      ConversationCopy copy, Roster roster, List<byte[]> keys, EarlyInvitations unprovable) {
+    Set<String> written = roster.authorDomains();
     List<Op> ops = new ArrayList<>();
     Hasher id = Hashing.sha256().newHasher();
     for (byte[] key : keys) {
       String address = address(copy, key);
-      Standing standing = toState(copy, document, address, written);
+      Standing standing = toState(copy, roster, address, written);
       if (standing != null
-          && !(unprovable.contains(address) && holdsOffTakeover(document, address))) {
+          && !(unprovable.contains(address) && holdsOffTakeover(roster, address))) {
         ops.add(new Op.SetStanding(address, standing));
         id.putBytes(key).putBytes(Ops.encode(ops.getLast()).toByteArray());
       }
     }
-    if (ops.isEmpty() && document.isOrphaned()) {
-      ops.addAll(disabledEditors(copy, document));
+    if (ops.isEmpty() && roster.isOrphaned()) {
+      ops.addAll(disabledEditors(copy, roster));
       id.putBytes(keys.getFirst());
       ops.forEach(op -> id.putBytes(Ops.encode(op).toByteArray()));
     }
@@ -276,7 +296,7 @@ final class Reviews implements Standings.Table {
     WriterId writer =
         new WriterId(
             Names.serverOf(ledger.domain()), Math.max(1, id.hash().asLong() & Limits.MAX_INTEGER));
-    if (ops.isEmpty() || isTaken(ledger, copy, writer)) {
+    if (ops.isEmpty() || isTaken(ledger, copy, roster, writer)) {
       leader.accept(Stored.write(keys.stream().map(Stored::delete).toList()));
     } else {
       submit(
@@ -285,10 +305,10 @@ final class Reviews implements Standings.Table {
   }
 
   /** Those would keep a reader from taking over. Each statement leads to another review. */
-  private List<Op> disabledEditors(ConversationCopy copy, Conversation document) {
+  private List<Op> disabledEditors(ConversationCopy copy, Roster roster) {
     Invitations invitations = ledger.invitations();
     return copy.locals().stream()
-        .filter(one -> document.role(one) == Role.EDITOR && !document.absent().containsKey(one))
+        .filter(one -> roster.role(one) == Role.EDITOR && !roster.absent().containsKey(one))
         .filter(one -> invitations.standing(one, copy.id()) == Standing.DISABLED)
         .limit(ADDRESSES_PER_DELTA)
         .<Op>map(one -> new Op.SetStanding(one, Standing.DISABLED))
@@ -296,17 +316,17 @@ final class Reviews implements Standings.Table {
   }
 
   /** Whether a writer's only delta is saved, held or refused. */
-  static boolean isTaken(Ledger ledger, ConversationCopy copy, WriterId writer) {
-    return ledger.documents().of(copy).lastNumber(writer) > 0
+  static boolean isTaken(Ledger ledger, ConversationCopy copy, Roster roster, WriterId writer) {
+    return roster.lastNumber(writer) > 0
         || copy.outbox().lastNumber(writer) > 0
         || ledger.refusals().of(copy, writer) != null;
   }
 
   /** Null if the history says enough. */
   private @Nullable Standing toState(
-      ConversationCopy copy, Conversation document, String address, Set<String> written) {
-    Role role = document.role(address);
-    Standing stated = document.absent().getOrDefault(address, Standing.PRESENT);
+      ConversationCopy copy, Roster roster, String address, Set<String> written) {
+    Role role = roster.role(address);
+    Standing stated = roster.absent().getOrDefault(address, Standing.PRESENT);
     String domain = Names.domainOf(address);
     Standing actual = stated;
     if (domain.equals(ledger.domain())) {

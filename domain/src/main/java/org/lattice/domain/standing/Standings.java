@@ -25,6 +25,7 @@ public final class Standings implements Ledger.Listener {
 
   private final Loop loop;
   private final BackgroundWork background;
+  private final Rosters rosters;
   private final Passes reviews;
   private final Passes lateReviews;
   private final Passes sweeps;
@@ -53,14 +54,18 @@ public final class Standings implements Ledger.Listener {
   public Standings(Loop loop, Ledger ledger, Consumer<Command> leader, CurrentCopies current) {
     this.loop = loop;
     this.background = new BackgroundWork(loop, SHARE);
-    this.reviews = new Passes(new Reviews(ledger, Keys.REVIEW, leader, current));
-    this.lateReviews = new Passes(new Reviews(ledger, Keys.LATE_REVIEW, leader, current));
+    this.rosters = new Rosters(ledger);
+    this.reviews = new Passes(new Reviews(ledger, rosters, Keys.REVIEW, leader, current));
+    this.lateReviews = new Passes(new Reviews(ledger, rosters, Keys.LATE_REVIEW, leader, current));
     this.sweeps = new Passes(new Sweeps(ledger, leader));
   }
 
   public void setLeading(boolean now) {
     boolean began = now && !leading;
     leading = now;
+    if (!now) {
+      rosters.forget();
+    }
     if (began) {
       reviews.wake();
       lateReviews.wake();
