@@ -1,4 +1,4 @@
-"""One disk of a split domain fails, and the two others refuse every file as if their disks were full.
+"""One disk of a split domain fails, and the others refuse every file as if theirs were full.
 
 Node 2's disk answers with EIO, to writes and to the question of how much room it has. The node
 is then switched off. With --control that question is still answered.
@@ -9,7 +9,7 @@ import time
 
 import shards
 from preloaded import compiled, preloading
-from rig import CONTROL, Rig, main, need, until, within
+from rig import CONTROL, Node, Rig, main, need, until, within
 
 FAILING = r"""
 #define _GNU_SOURCE
@@ -51,7 +51,7 @@ def story(rig: Rig) -> str | None:
     first, second, broken = alpha.nodes
     alpha.lead_by(first, second)
 
-    def upload(node: object) -> tuple[int, object]:
+    def upload(node: Node) -> tuple[int, object]:
         return alpha.ask("ann", "POST", path + "/files?name=a.txt", os.urandom(100), node=node)
 
     need(upload(first)[0] == 201, "no file is taken at all")

@@ -21,7 +21,8 @@ import org.lattice.network.NettyLoop;
 
 void main(String[] args) throws Exception {
   NettyLoop loop = new NettyLoop("lattice", Throwable::printStackTrace);
-  var settings = new Client.Settings(new Credentials("ann@alpha.test", args[1]), List.of(URI.create(args[0])));
+  var settings = new Client.Settings(
+      new Credentials("ann@alpha.test", args[1]), List.of(URI.create(args[0])));
   Client client = new Client(loop, new WebSocketTransport(loop), settings, ClientListener.NONE);
   loop.execute(client::connect);
   Thread.sleep(2000);
@@ -33,7 +34,8 @@ void main(String[] args) throws Exception {
       var listener = new ConversationListener() {
         public void refused(Unsaved lost, String code, String reason) { refused[0] = true; }
       };
-      OpenConversation made = client.create(id, listener, editor -> editor.setAttribute("title", "New"));
+      OpenConversation made = client.create(
+          id, listener, editor -> editor.setAttribute("title", "New"));
       Runnable invite = () -> {
         if (!refused[0]) made.invite("cat@alpha.test", Role.EDITOR);
       };
@@ -54,7 +56,7 @@ def story(rig: Rig) -> str | None:
     each(alpha.add, ("ann", "cat"))
     old = [alpha.create("ann", f"outage{n}") for n in range(TRIES)]
     (rig.folder / "Program.java").write_text(PROGRAM)
-    java = Path(os.environ["JAVA_HOME"], "bin/java") if "JAVA_HOME" in os.environ else "java"
+    java = os.environ["JAVA_HOME"] + "/bin/java" if "JAVA_HOME" in os.environ else "java"
     done = subprocess.run(
         [java, "-Xmx256m", "-cp", f"{Path(LATTICE).parent.parent}/lib/*",
          rig.folder / "Program.java", f"http://127.0.0.1:{alpha.nodes[1].port}",

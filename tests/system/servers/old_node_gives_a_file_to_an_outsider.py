@@ -64,7 +64,8 @@ def story(rig: Rig) -> str | None:
     need(alpha.ask("eve", "GET", f"/conversations/{pad}/files/{file['digest']}")[0] == 404, "404")
     own = alpha.save("eve", "POST", "/conversations", {
         "name": name_in(led[0]), "attributes": {"origin": f"{pad}#1#00"}, "spans": [file["span"]]})
-    got = alpha.ask("eve", "GET", f"/conversations/{own['conversation']}/files/{file['digest']}?wait=8")
+    got = alpha.ask(
+        "eve", "GET", f"/conversations/{own['conversation']}/files/{file['digest']}?wait=8")
     print(f"Node 3 leads {led} and lacks {lacked}. Eve gets {got!s:.150}")
     return "Eve, who was never in the conversation, has its file" if got[1] == secret else None
 

@@ -21,7 +21,8 @@ def story(rig: Rig) -> str | None:
     roles = ["reader"] if CONTROL else ["reader", "editor"]
 
     def send(wait: int) -> list[int]:
-        return [beta.ask("bob", "PUT", f"{dan}?wait={wait}", {"role": role}, role)[0] for role in roles]
+        return [beta.ask("bob", "PUT", f"{dan}?wait={wait}", {"role": role}, role)[0]
+                for role in roles]
 
     need(set(send(0)) == {202}, "the writes were not held")
     alpha.save("ann", "DELETE", dan)

@@ -27,7 +27,8 @@ def story(rig: Rig) -> str | None:
     beta.add("bob")
     beta.add("cat")
     gamma.add("gus")
-    pad, own = alpha.create("ann", "pad", "bob@beta.test", "gus@gamma.test"), beta.create("cat", "own")
+    pad, own = alpha.create(
+        "ann", "pad", "bob@beta.test", "gus@gamma.test"), beta.create("cat", "own")
     path = f"/conversations/{pad}"
     beta.post("bob", pad, "Status: ")
     read = beta.save("bob", "GET", path)

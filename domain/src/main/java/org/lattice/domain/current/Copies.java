@@ -33,6 +33,7 @@ import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Status;
+import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
  * A node's one answer to "is this copy current?". It goes by what the leader says of each host
@@ -169,7 +170,8 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   public HostQuestion ask(
       ConversationCopy copy, String address, BooleanSupplier wanted, Runnable answered) {
     // A departure from a backup may have been answered long ago.
-    boolean shutOut = Access.isLeaving(copy, address) && !mayHaveLost(copy);
+    boolean shutOut =
+        Access.isLeaving(copy, address) && !Access.isDeclining(copy, address) && !mayHaveLost(copy);
     HostQuestion question = new HostQuestion(ledger, targets, copy.id(), address, shutOut);
     if (!copy.hosted()) {
       Inquiry inquiry =
@@ -270,18 +272,24 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   @Override
   public void health(Health before, Health now) {
     Set<String> changed = hosts.take(now, era.getAsInt());
-    for (String host : changed) {
-      if (ledger.format() >= FORMAT_WITH_CATCH_UPS
-          && hosts.wasSteadyIn(host, era.getAsInt())
-          && lacksCatchUp(host)) {
-        leadership.send(
-            Stored.write(Restores.caughtUp(host, ledger.appliedIndex(), era.getAsInt())));
-      }
-    }
+    changed.forEach(this::noteCatchUp);
     if (!changed.isEmpty()) {
       targets.forgetSettled();
       waits.wakeAll(id -> changed.contains(Names.hostOf(id)));
     }
+  }
+
+  private void noteCatchUp(String host) {
+    if (ledger.format() >= FORMAT_WITH_CATCH_UPS
+        && hosts.wasSteadyIn(host, era.getAsInt())
+        && lacksCatchUp(host)) {
+      leadership.send(Stored.write(Restores.caughtUp(host, ledger.appliedIndex(), era.getAsInt())));
+    }
+  }
+
+  @Override
+  public void refused(ConversationCopy copy, Refusal refusal) {
+    waits.wake(copy.id());
   }
 
   @Override
@@ -298,6 +306,9 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void applied(Command command) {
+    if (command.getRaisedFormat() != 0) {
+      leadership.health().getConfirmedList().forEach(this::noteCatchUp);
+    }
     Invitations.forEachArrived(command, (_, conversation) -> waits.wake(conversation));
   }
 

@@ -1,5 +1,6 @@
 package org.lattice.domain.current;
 
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
@@ -48,7 +49,7 @@ public final class HostQuestion {
   public boolean allowsDenial(long version) {
     ConversationCopy copy = copy();
     return shutOut
-        || isFinal(version)
+        || (isFinal(version) && !Access.isDeclining(copy, address))
         || !(copy.hosted() || ledger.mayTrust(copy.host()) || ledger.access().lists(copy, address));
   }
 

@@ -56,9 +56,17 @@ public final class Dismissals {
         .allMatch(Departures::is);
   }
 
+  /** The same, by what is held. That may change who could take over. */
+  private boolean isWriting(String address) {
+    return copy.outbox().writers().stream()
+        .filter(writer -> writer.author().equals(address))
+        .flatMap(writer -> copy.outbox().after(writer, 0).stream())
+        .anyMatch(delta -> !Departures.is(delta));
+  }
+
   /** Whom the account's dismissal must make owner, if anyone. */
   public Optional<String> heirOf(String address) {
-    return roster.role(address) != Role.OWNER || hasWritten(address)
+    return roster.role(address) != Role.OWNER || hasWritten(address) || isWriting(address)
         ? Optional.empty()
         : Departures.heirs(ledger, roster, address)
             .findFirst()

@@ -82,6 +82,17 @@ public final class Access {
     return false;
   }
 
+  /**
+   * Whether that is the server's, which the host refuses if another has added the account since.
+   */
+  public static boolean isDeclining(ConversationCopy copy, String address) {
+    return copy.stop() == null
+        && copy.outbox.writers().stream()
+            .filter(writer -> writer.author().equals(address))
+            .map(writer -> copy.outbox.find(writer, 1))
+            .anyMatch(first -> first != null && Declining.is(first));
+  }
+
   /** Whether the last that the outbox holds of a writer is its author's departure. */
   public static boolean isLeaving(ConversationCopy copy, WriterId writer) {
     Delta last = copy.outbox.find(writer, copy.outbox.lastNumber(writer));

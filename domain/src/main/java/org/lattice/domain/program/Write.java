@@ -501,6 +501,7 @@ public final class Write {
             })
         .exceptionally(
             failure -> {
+              domain.requireCaller(); // A call that waited too long was not judged at all.
               throw Absence.cause(failure) instanceof UnavailableException unavailable
                   ? unavailable
                   : notFound;
