@@ -20,3 +20,13 @@ Accepting anyone who ever took part lost, since it would let them fetch files af
 **Test.** The second case of the same test, which failed before, and `whoeverClaimsAnOriginAfterLeavingItGetsNone`.
 
 **Cost.** For such an author, each piece of a file reads the origin's versions between those two moments, and gives up after 10,000. For an origin that is hosted elsewhere, two hosts' clocks are compared.
+
+## A former member who had learnt a later hash
+
+The tester of blocks, a model, found by reading that such a claim counted too, since no removal came after that version. Any successor shows a hash, so it proves nothing. With a file's digest as well, she got a file that was added after she had left.
+
+**Fix.** The author must have taken part at the copied version. The last version up to it that they wrote, or that changed their role, decides. If none is within 10,000, one within the next 10,000 will do.
+
+**Test.** `OwedFilesTest.norDoesOneWhoHasLearntTheHashOfALaterVersion`, which got the file before.
+
+**Cost.** Up to 20,000 more versions are read for each piece. An author who has left, with no trace in those, gets the files only from the successor's members.

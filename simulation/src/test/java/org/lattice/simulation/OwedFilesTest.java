@@ -77,6 +77,31 @@ class OwedFilesTest {
   void whoeverClaimsAnOriginAfterLeavingItGetsNone() {
     Sharing plans = create(ALICE, "plans", BOB);
     String digest = plans.share(ALICE, noise(100));
+    Sharing pretender = claim(plans);
+    leave(plans);
+
+    pretender.name(ALICE, digest);
+
+    assertThatThrownBy(() -> pretender.download(ALICE, digest)).hasMessageContaining("No server");
+  }
+
+  @Test
+  void norDoesOneWhoHasLearntTheHashOfALaterVersion() {
+    Sharing plans = create(ALICE, "plans", BOB);
+    leave(plans);
+    String digest = plans.share(BOB, noise(100));
+    federation.runFor(ofSeconds(5));
+    Sharing pretender = claim(plans);
+    federation.runFor(ofSeconds(2));
+    pretender.name(ALICE, digest);
+
+    plans.share(BOB, noise(200));
+    federation.runFor(ofSeconds(60));
+
+    assertThatThrownBy(() -> pretender.download(ALICE, digest)).hasMessageContaining("No server");
+  }
+
+  private Sharing claim(Sharing plans) {
     var copy =
         ShardStory.services(federation.domain("a.test").leader(), 0)
             .ledger()
@@ -95,12 +120,7 @@ class OwedFilesTest {
                 "a.test/false",
                 new ConversationListener() {},
                 editor -> editor.setAttribute("origin", origin).addMessage(User.FIRST_MESSAGE, 0));
-    leave(plans);
-
-    Sharing pretender = new Sharing(federation, claim.id());
-    pretender.name(ALICE, digest);
-
-    assertThatThrownBy(() -> pretender.download(ALICE, digest)).hasMessageContaining("No server");
+    return new Sharing(federation, claim.id());
   }
 
   private void leave(Sharing origin) {
