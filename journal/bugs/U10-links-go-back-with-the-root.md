@@ -26,3 +26,7 @@ Giving every shard the tables themselves lost: shards that have split off alread
 **Cost.** Every shard stores what provisioning writes, and the root twice. A deleted row leaves its key. A change to a group now waits for every shard, as one to a user does, and so gets 503 while one is down. Without that, the tests still lost the last change. An override still loses what was written before format 5, and doubts about roles.
 
 **Test.** `WentBackTest.aGroupOutlastsARootThatWentBack`, `soDoesARemovalFromOne` and `aUserWhoWasMadeAnewIsFoundByName` failed before.
+
+## Groups from before format 5 still go back
+
+This is open, and `UpgradedGroupsTest.soIsOneFromBefore` is expected to fail. No fix was run. A sweep could make spares of the rows that exist at the upgrade, but an earlier deletion has left nothing to make one of. The root would also have to delete each row that has no spare, and the rows that it works out after an override have none.
