@@ -8,4 +8,10 @@
 
 **Test.** `RestoredAccessTest.norDoesOneWhoseBackupsAreFromBeforeAnEarlierRestore`, which got 401 before, with and without `--keep-tokens`.
 
-**Cost.** None. By reading, such a node can still lock an account that is disabled in the later backup and was enabled since. A late node of the earlier restore must do just that.
+**Cost.** None.
+
+## It also locked an account that was enabled since
+
+The first try's store never ran, so it named no epoch, and no domain could cover it. A restore now notes in the store what its backup covers, and that stands for the store until it has run. If the domain does not cover that backup, the rule of [110.7](110.7-missed-data-undid-later-access.md) spares an account that was enabled in the present epoch.
+
+**Test.** `RestoredAccessTest.norDoesItLockWhoeverWasEnabledSince`, which failed before in both cases.

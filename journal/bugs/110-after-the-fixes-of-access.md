@@ -11,10 +11,6 @@
 
 **Tests.** The tester's scripts, which it saw fail. `WentBackTest.aGroupOutlastsARootThatWentBack` now makes both steps of a group's write, as SCIM does.
 
-**What remains.** A clock that was wrong by over ten minutes, and has been put right, can still cause 110.1. These have scripts that are expected to fail, and we had no time to attempt them:
+**What remains.** A clock that was wrong by over ten minutes, and has been put right, can still cause 110.1.
 
-| Bug | What happens | Cause |
-|---|---|---|
-| 110.5 | If only a lagging node's old data survives, a lifted block removes a reader. | Nothing records when that data ended. |
-| 110.6 | Someone who was deleted before sign-on was set up, or deactivated without `externalId`, can sign on. | The index by `externalId` has neither. |
-| 110.7 | An old copy in `left-behind` removes someone who was added again. | It is old data of another history, which can only take access away. |
+[110.5](110.5-lagging-data-vouched-for-a-block.md), [110.6](110.6-leaver-from-before-sign-on.md) and [110.7](110.7-missed-data-undid-later-access.md) were fixed later.

@@ -1,11 +1,11 @@
 """Someone who left the directory before sign-on was set up signs on to an enabled account.
 
 The provider still vouches for them, and their `userName`s are not their email addresses.
-Ann's user is deleted. Bea's is deactivated by a PUT that leaves out her externalId.
+Ann's user is deleted. Bea's is deactivated by a PUT that leaves out her externalId. Dee's is
+deleted after a backup, which is then restored. Eve's is deleted and made anew, and Fay's is
+deactivated and activated again, so those two get in.
 
 --control: they leave once sign-on is set up.
-
-Tags: known issue
 """
 
 import base64
@@ -16,6 +16,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qs, urlencode, urlparse
 
+import access
 from links import start
 from pushes import text
 from rig import CONTROL, Rig, call, main, need, steadily
@@ -79,11 +80,18 @@ def story(rig: Rig) -> str | None:
                     body=origin | {"flow": began["flow"], "query": query})
 
     ids = {name: scim("POST", "", {"userName": f"{name}.lee@alpha.test", "externalId": name})["id"]
-           for name in ("ann", "bea")}
+           for name in ("ann", "bea", "dee", "eve", "fay")}
 
     def leave() -> None:
-        scim("DELETE", "/" + ids["ann"])
-        scim("PUT", "/" + ids["bea"], {"userName": "bea.lee@alpha.test", "active": False})
+        for name in ("ann", "eve"):
+            scim("DELETE", "/" + ids[name])
+        for name, active in (("bea", False), ("fay", False), ("fay", True)):
+            scim("PUT", "/" + ids[name], {"userName": f"{name}.lee@alpha.test", "active": active})
+        if not CONTROL:
+            scim("POST", "", {"userName": "eve.back@alpha.test", "externalId": "eve"})
+        backup = access.back_up(alpha)
+        scim("DELETE", "/" + ids["dee"])
+        access.restore(alpha, backup)
 
     if not CONTROL:
         leave()
@@ -99,8 +107,9 @@ create_accounts = true
     need(sign_on("cat")[0] == 200, "nobody can sign on")
     if CONTROL:
         leave()
-    wrong = [name for name in ids if sign_on(name)[0] == 200]
-    return f"{wrong} have left, and sign on" if wrong else None
+    let_in = [name for name in ids if sign_on(name)[0] == 200]
+    due = ["fay"] if CONTROL else ["eve", "fay"]
+    return None if let_in == due else f"{let_in} sign on, and {due} should"
 
 
 main(story)

@@ -5,8 +5,6 @@ sets aside. Ann removes Cat again, and later adds her again, and Cat writes. The
 up, and restored from that backup with nothing lost.
 
 --control: left-behind is deleted first.
-
-Tags: known issue
 """
 
 import shutil
@@ -44,7 +42,9 @@ def story(rig: Rig) -> str | None:
         shutil.rmtree(last.data / "left-behind")
     access.restore(alpha, access.back_up(alpha, "later"))
     alpha.post("ann", pad, "restored")
-    print(alpha.serving().admin("GET", "/accounts"), alpha.serving().status()["problems"])
+    locks = [line for line in alpha.serving().status()["problems"] if "locked" in line]
+    if locks:
+        return f"Dan was enabled since, or nothing is in doubt, but: {locks}"
     if access.reads_new_text(alpha, "ann", pad, "cat"):
         return None
     return f"Cat is out: {access.roles(alpha, 'ann', pad)}"

@@ -4,8 +4,6 @@ The backup has Bob's block of Ann. Node 2 stops. Bob lifts the block, and reads 
 which she adds him. Nodes 0 and 1 lose their disks, and the domain is restored.
 
 --control: node 2 loses its disk too.
-
-Tags: known issue
 """
 
 import shutil

@@ -106,8 +106,8 @@ public final class BackupFile {
           upgraded |= SettledMark.format(store) < Stored.FORMAT;
           // The release before could not act on what is found, so it must not run on this.
           SettledMark.raiseFormat(store, Stored.FORMAT);
-          store.flush();
           search.add(shard, store);
+          store.flush();
         }
         // First, so that a restore which is cut short leaves no node that would start without it.
         unreadable = WithdrawalsFile.write(config, own, search);

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -71,6 +72,19 @@ final class OwnerFile {
   static boolean hasFirstFormat(Path folder) throws IOException {
     List<String> found = read(folder.resolve(NAME));
     return isIntact(found) && found.getFirst().startsWith("lattice data 1:");
+  }
+
+  /** Whose data the folder holds, if it says so. */
+  static OptionalInt node(Path folder) {
+    try {
+      List<String> found = read(folder.resolve(NAME));
+      Matcher parts = LINE.matcher(isIntact(found) ? found.getFirst() : "");
+      return parts.lookingAt()
+          ? OptionalInt.of(Integer.parseInt(parts.group(2)))
+          : OptionalInt.empty();
+    } catch (IOException _) {
+      return OptionalInt.empty();
+    }
   }
 
   /** Throws if the folder is another node's. Its format and its number of nodes may be any. */

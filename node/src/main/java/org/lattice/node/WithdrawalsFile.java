@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.FindingsList;
 import org.lattice.domain.restore.OldDataSearch;
@@ -41,10 +42,14 @@ final class WithdrawalsFile {
     Path folder = config.paths().data();
 
     List<Path> unreadable = new ArrayList<>();
-    for (List<Copy> together : oldData(folder)) {
+    for (Together together : oldData(folder)) {
       Keyring keyring = FileKeyring.open(config.paths().keys());
-      OldDataSearch.Folder reader = search.nextFolder();
-      for (Copy copy : together.stream().sorted(comparingInt(Copy::shard).reversed()).toList()) {
+      int node = OwnerFile.node(together.folder()).orElse(config.index());
+      OldDataSearch.Folder reader =
+          search.nextFolder(
+              config.nodes().size() == 1 ? OptionalInt.empty() : OptionalInt.of(node));
+      for (Copy copy :
+          together.copies().stream().sorted(comparingInt(Copy::shard).reversed()).toList()) {
         Path part = copy.folder();
         try (DataFolder aside = part.equals(folder) ? null : DataFolder.openOffline(part)) {
           if (!reader.read(copy.shard(), requireNonNullElse(aside, own).storage(), keyring)) {
@@ -66,17 +71,21 @@ final class WithdrawalsFile {
     return unreadable;
   }
 
-  private static List<List<Copy>> oldData(Path folder) throws IOException {
-    List<List<Copy>> all = new ArrayList<>();
+  /** Copies within one node's folder. */
+  private record Together(Path folder, List<Copy> copies) {}
+
+  private static List<Together> oldData(Path folder) throws IOException {
+    List<Together> all = new ArrayList<>();
     for (Path aside : NodeData.setAsideFolders(folder)) {
-      all.add(new ShardFolders(aside).copies());
+      all.add(new Together(aside, new ShardFolders(aside).copies()));
+      all.add(new Together(aside, new ShardFolders(aside).leftBehind()));
     }
     ShardFolders own = new ShardFolders(folder);
     if (NodeData.holdsData(folder)) {
-      all.add(own.copies());
+      all.add(new Together(folder, own.copies()));
     }
-    all.add(own.leftBehind());
-    all.removeIf(List::isEmpty);
+    all.add(new Together(folder, own.leftBehind()));
+    all.removeIf(together -> together.copies().isEmpty());
     return all;
   }
 

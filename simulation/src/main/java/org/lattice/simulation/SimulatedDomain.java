@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -216,8 +217,9 @@ public final class SimulatedDomain {
         DurableStore store = disk.shard(shard.shard()).store();
         store.open();
         search.add(shard, store);
+        store.flush();
       }
-      OldDataSearch.Folder old = search.nextFolder();
+      OldDataSearch.Folder old = search.nextFolder(OptionalInt.of(node.number()));
       for (int shard :
           new TreeSet<>(Sets.union(node.storage().shards(), Set.of(ShardMap.ROOT))).reversed()) {
         var _ =

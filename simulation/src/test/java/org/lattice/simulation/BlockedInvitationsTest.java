@@ -356,6 +356,58 @@ class BlockedInvitationsTest extends CallStory {
     assertThat(answer(reads(BOB).document(WANTED, _ -> true))).isEqualTo("ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaggingNodesDataDoesNotShowThatABlockStood(boolean restoredTwice) {
+    block(0);
+    ByteString backup = backUp(B);
+    federation.account("bea@b.test");
+    federation.runFor(ofSeconds(5));
+    federation.domain(B).nodes().getLast().kill();
+    federation.runFor(ofSeconds(5));
+    unblock();
+    invite();
+    federation.runFor(ofSeconds(5));
+    federation.domain(B).nodes().subList(0, 2).forEach(this::loseDisk);
+
+    if (restoredTwice) {
+      federation.linkDown(A);
+      federation.domain(B).restoreOverOldData(backup);
+      federation.runFor(ofSeconds(20));
+      federation.domain(B).nodes().forEach(SimulatedNode::kill);
+      federation.heal(A);
+    }
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("ok");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void thatOfTwoNodesDoesThoughOneOfThemLagged(int lost) {
+    List<SimulatedNode> nodes = federation.domain(B).nodes();
+    block(0);
+    ByteString backup = backUp(B);
+    federation.runFor(ofSeconds(5));
+    nodes.get((lost + 1) % 3).kill();
+    federation.runFor(ofSeconds(5));
+    federation.account("bea@b.test");
+    inviteWhileDown();
+    loseDisk(nodes.get(lost));
+
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+  }
+
+  private void loseDisk(SimulatedNode node) {
+    node.kill();
+    node.restart(new SimulatedStorage(federation.scheduler()));
+    node.kill();
+  }
+
   @Test
   @ExpectedToFail(
       value = "106.2: nothing shows that the block stood",

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
@@ -53,6 +54,11 @@ public final class AccountChange {
     return new AccountRows(store);
   }
 
+  /** Those that the domain descends from, oldest first, and then its own. */
+  public List<Long> epochs() {
+    return Epochs.withOwn(store);
+  }
+
   /** Creates the account, or replaces its row. A new generation ends its tokens. */
   public void put(String name, AccountRow.Builder row) {
     AccountRow found = guarded.find(name);
@@ -81,6 +87,9 @@ public final class AccountChange {
     AccountRow row = requireNonNullElse(now, AccountRow.getDefaultInstance());
     if (row.hasIdentity() && !row.getIdentity().equals(old.getIdentity())) {
       write(Links.row(row.getIdentity(), name));
+    }
+    if (!row.getLeftAs().isEmpty() && !row.getLeftAs().equals(old.getLeftAs())) {
+      write(Links.row(Links.withoutIssuer(row.getLeftAs()), name));
     }
     if (!old.getResource().isEmpty() && !old.getResource().equals(row.getResource())) {
       Resources.USERS.remove(this, old.getResource());

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.AccountRowOrBuilder;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
@@ -78,6 +79,11 @@ public final class AccountRows {
       }
     }
     return names;
+  }
+
+  /** Whether the directory has deactivated it, whatever else has disabled it. */
+  public static boolean hasLeft(AccountRowOrBuilder row) {
+    return row.getLeft() || row.getDeactivated();
   }
 
   public @Nullable AccountRow find(String name) {

@@ -56,6 +56,11 @@ public final class Links {
     change.write(row(identity, name));
   }
 
+  /** As a directory knows someone, even before sign-on is set up. No account is linked to that. */
+  public static Identity withoutIssuer(String subject) {
+    return Identity.newBuilder().setSubject(subject).build();
+  }
+
   static Row row(Identity identity, String name) {
     return Stored.put(key(identity), ByteString.copyFromUtf8(name));
   }

@@ -23,6 +23,7 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Doubts;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.call.EndedTokenException;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.service.DomainAccess;
@@ -222,6 +223,14 @@ public final class Accounts {
             name,
             row -> {
               boolean left = row.getLeft() && (row.hasIdentity() || !row.getResource().isEmpty());
+              Services services = requireNonNull(domain.services());
+              if (row.getDisabled()
+                  && !left
+                  && services.ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS) {
+                row.getEnabledBuilder()
+                    .setEpoch(Epochs.setup(services.ledger().store()))
+                    .setTimeMs(services.loop().wallMillis());
+              }
               return row.clearLock().setLeft(left).setDisabled(left).setDeactivated(left);
             })
         .thenAccept(

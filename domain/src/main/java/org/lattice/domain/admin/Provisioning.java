@@ -142,6 +142,7 @@ public final class Provisioning {
           if (old != null) {
             AccountRow.Builder row = change.guarded().get(old.getName()).toBuilder();
             setActive(row, false);
+            noteIfLeft(row, old);
             change.put(old.getName(), row.clearResource());
             setActiveWhereLinked(change, old, false);
           }
@@ -179,12 +180,13 @@ public final class Provisioning {
       row.setIdentity(identity);
     }
     ResourceRow.Builder next = draft.next().toBuilder().setName(name);
-    if (requireNonNull(domain.services()).ledger().format() < AccountRows.FORMAT_WITH_LEAVERS) {
+    if (!remembersLeavers()) {
       next.clearLastExternalId();
     }
     if (user.active() != null) {
       setActive(row, user.active());
     }
+    noteIfLeft(row, draft.next());
     AccountRow linked =
         identity == null ? setActiveWhereLinked(change, next.build(), user.active()) : null;
     boolean active = !(linked == null || row.hasIdentity() ? row.build() : linked).getDisabled();
@@ -262,6 +264,17 @@ public final class Provisioning {
     } else if (!row.getDeactivated()) {
       Accounts.markAsLeft(domain, row);
     }
+  }
+
+  /** An account may have no link, and it outlasts its user's record, through a restore too. */
+  private void noteIfLeft(AccountRow.Builder row, ResourceRow user) {
+    if (remembersLeavers() && AccountRows.hasLeft(row)) {
+      identities.apply(user).ifPresent(identity -> row.setLeftAs(identity.getSubject()));
+    }
+  }
+
+  private boolean remembersLeavers() {
+    return requireNonNull(domain.services()).ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS;
   }
 
   private Optional<Resource> read(Store store, Resources kind, String id) {

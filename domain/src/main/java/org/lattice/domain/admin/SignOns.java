@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountConflictException;
+import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Expiries;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources;
@@ -170,20 +171,24 @@ public final class SignOns {
   /** A directory links nobody until sign-on is set up. */
   private @Nullable String formerAccount(AccountChange change, Identity identity) {
     String holder = Links.lastHolder(change, identity);
-    return holder != null
-        ? holder
-        : usersWith(new Resources.Term("externalId", identity.getSubject())).stream()
+    if (holder != null) {
+      return holder;
+    }
+    String last = Links.lastHolder(change, Links.withoutIssuer(identity.getSubject()));
+    Stream<String> leaver = last != null && hasLeft(change, last) ? Stream.of(last) : Stream.of();
+    Stream<String> unlinked =
+        usersWith(new Resources.Term("externalId", identity.getSubject())).stream()
             .flatMap(id -> Stream.ofNullable(Resources.USERS.find(change::read, id)))
             .filter(user -> user.getJson().contains(identity.getSubject())) // Terms ignore case.
             .map(ResourceRow::getName)
-            .filter(name -> !change.guarded().get(name).hasIdentity())
-            .min(Comparator.comparing(name -> hasLeft(change, name)))
-            .orElse(null);
+            .filter(name -> !change.guarded().get(name).hasIdentity());
+    return Stream.concat(unlinked, leaver)
+        .min(Comparator.comparing(name -> hasLeft(change, name)))
+        .orElse(null);
   }
 
   private static boolean hasLeft(AccountChange change, String name) {
-    AccountRow row = change.guarded().get(name);
-    return row.getDeactivated() || row.getLeft();
+    return AccountRows.hasLeft(change.guarded().get(name));
   }
 
   private List<String> usersWith(Resources.Term term) {

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.WithdrawalsProto.Witness;
 import org.lattice.platform.Store;
 
 /**
@@ -19,6 +22,9 @@ public final class Blocks {
   private static final int NOTED_BYTES = 3 * Long.BYTES;
 
   private Blocks() {}
+
+  /** {@code sole} is the only copy that says so, which may have ended before the block did. */
+  public record Note(long sinceMillis, @Nullable Witness sole) {}
 
   /** The target is an address or a domain. */
   public static Row row(String address, String target, long sinceMillis) {
@@ -56,18 +62,36 @@ public final class Blocks {
 
   /** A block's row with a note, which counts until the next restore after that log index. */
   public static byte[] withStoodSince(byte[] row, long millis, long index) {
-    return ByteBuffer.allocate(NOTED_BYTES)
+    return with(row, new Note(millis, null), index);
+  }
+
+  public static byte[] with(byte[] row, Note note, long index) {
+    byte[] witness = note.sole() == null ? Keys.NOTHING : note.sole().toByteArray();
+    return ByteBuffer.allocate(NOTED_BYTES + witness.length)
         .putLong(madeMillis(row))
         .putLong(Restores.before(index))
-        .putLong(millis)
+        .putLong(note.sinceMillis())
+        .put(witness)
         .array();
   }
 
-  /** Since when a block had stood at the last restore before that log index, if old data said. */
+  /** What old data said of a block at the last restore before that log index, if anything. */
+  public static @Nullable Note note(byte[] row, long index) {
+    if (row.length < NOTED_BYTES || Keys.number(row, Long.BYTES) != Restores.before(index)) {
+      return null;
+    }
+    byte[] witness = Arrays.copyOfRange(row, NOTED_BYTES, row.length);
+    return new Note(
+        Keys.number(row, 2 * Long.BYTES),
+        witness.length == 0 ? null : Stored.parse(Witness.parser(), witness));
+  }
+
+  /** Since when a block had stood at the last restore before that log index, if that is sure. */
   public static OptionalLong stoodSince(byte[] row, long index) {
-    return row.length == NOTED_BYTES && Keys.number(row, Long.BYTES) == Restores.before(index)
-        ? OptionalLong.of(Keys.number(row, 2 * Long.BYTES))
-        : OptionalLong.empty();
+    Note note = note(row, index);
+    return note == null || note.sole() != null
+        ? OptionalLong.empty()
+        : OptionalLong.of(note.sinceMillis());
   }
 
   /** The rows of the account's blocks that apply to an inviter. */

@@ -2,6 +2,8 @@ package org.lattice.domain.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.MusterProto.Mustered;
@@ -17,6 +19,24 @@ public final class Epochs {
   public static long setup(Store store) {
     byte[] row = store.get(Keys.EPOCH.of());
     return row == null ? 0 : Stored.parse(Position.parser(), row).getEpoch();
+  }
+
+  /** Those of the backups that a store descends from, oldest first. */
+  public static List<Long> lineage(Store store) {
+    ByteBuffer row =
+        ByteBuffer.wrap(requireNonNullElse(store.get(Keys.LINEAGE.of()), Keys.NOTHING));
+    List<Long> lineage = new ArrayList<>();
+    while (row.hasRemaining()) {
+      lineage.add(row.getLong());
+    }
+    return lineage;
+  }
+
+  /** The same, and then its own. */
+  public static List<Long> withOwn(Store store) {
+    List<Long> all = lineage(store);
+    all.add(setup(store));
+    return all;
   }
 
   public static long draw(Loop loop) {

@@ -9,7 +9,6 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -126,7 +125,7 @@ public final class Hallmarks {
     if (!mark.own() || !other.own() || other.epoch() == 0) {
       return false;
     }
-    List<Long> lineage = lineage(store);
+    List<Long> lineage = Epochs.lineage(store);
     int place = lineage.indexOf(other.epoch());
     return other.epoch() == mark.parentEpoch()
         || (place >= 0 && place < lineage.indexOf(mark.parentEpoch()));
@@ -137,7 +136,7 @@ public final class Hallmarks {
    * or with none.
    */
   public boolean mayHaveBeenJudged(@Nullable Mark mark) {
-    List<Long> lineage = lineage(store);
+    List<Long> lineage = Epochs.lineage(store);
     if (lineage.size() < 2) {
       return false;
     }
@@ -159,20 +158,10 @@ public final class Hallmarks {
       return epochs;
     }
     long epoch = Epochs.setup(store);
-    long parent = Iterables.getLast(lineage(store), 0L);
+    long parent = Iterables.getLast(Epochs.lineage(store), 0L);
     ByteString now = Stored.wrap(Bytes.concat(Longs.toByteArray(epoch), Longs.toByteArray(parent)));
     epochs = epoch == 0 ? null : now;
     return now;
-  }
-
-  private static List<Long> lineage(Store store) {
-    ByteBuffer row =
-        ByteBuffer.wrap(requireNonNullElse(store.get(Keys.LINEAGE.of()), Keys.NOTHING));
-    List<Long> lineage = new ArrayList<>();
-    while (row.hasRemaining()) {
-      lineage.add(row.getLong());
-    }
-    return lineage;
   }
 
   private @Nullable HashFunction mac() {

@@ -8,6 +8,7 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
@@ -27,19 +28,23 @@ public final class OldDataSearch {
     this.domain = domain;
   }
 
-  /** For each shard, before any old data is read. The store stays open meanwhile. */
+  /**
+   * For each shard, before any old data is read. The store stays open meanwhile, and is written to.
+   */
   public void add(BackupLoader.Loaded shard, Store restored) {
     var search = new WithdrawalSearch(domain, restored, shard);
     searches.add(search);
     findings.add(search.ofBackup());
+    Withdrawals.noteBackup(restored, search.ofBackup().getCoverage());
   }
 
   public List<Findings> findings() {
     return findings;
   }
 
-  public Folder nextFolder() {
-    return new Folder();
+  /** {@code node} is the one whose data it was, or empty in a domain of one node. */
+  public Folder nextFolder(OptionalInt node) {
+    return new Folder(node);
   }
 
   /** The shards that a node had at one time, or all that it has left behind. */
@@ -50,13 +55,17 @@ public final class OldDataSearch {
      */
     private final Table<Long, Integer, RangeSet<Long>> read = HashBasedTable.create();
 
-    private Folder() {}
+    private final OptionalInt node;
+
+    private Folder(OptionalInt node) {
+      this.node = node;
+    }
 
     /** For each shard, the highest number first. Returns whether all of it could be read. */
     public boolean read(int shard, Storage storage, Keyring keyring) {
       try (Leftovers leftovers = new Leftovers(storage)) {
         leftovers.open();
-        OldShard old = OldShard.read(domain, shard, leftovers, keyring);
+        OldShard old = OldShard.read(domain, shard, node, leftovers, keyring);
         KeyRange claimed = Ledger.keysOf(old.store(), shard);
         RangeSet<Long> keys =
             TreeRangeSet.create(List.of(Range.closedOpen(claimed.from(), claimed.to())));

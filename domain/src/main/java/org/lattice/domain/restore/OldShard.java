@@ -1,6 +1,7 @@
 package org.lattice.domain.restore;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalInt;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
@@ -15,10 +16,12 @@ import org.lattice.trust.Keyring;
  * One shard's old store, with its log replayed.
  *
  * @param whole all of it could be read
+ * @param node whose copy it was, or empty in a domain of one node
  */
-record OldShard(int shard, Store store, long epoch, Reach end, boolean whole) {
+record OldShard(int shard, Store store, long epoch, Reach end, boolean whole, OptionalInt node) {
   /** The leftovers are open. */
-  static OldShard read(String domain, int shard, Leftovers leftovers, Keyring keyring) {
+  static OldShard read(
+      String domain, int shard, OptionalInt node, Leftovers leftovers, Keyring keyring) {
     Replayed old = new Replayed(leftovers.store());
     boolean whole =
         old.replay(
@@ -30,7 +33,7 @@ record OldShard(int shard, Store store, long epoch, Reach end, boolean whole) {
             && leftovers.isWhole();
     Reach end =
         Reach.newBuilder().setIndex(leftovers.lastIndex()).setTerm(leftovers.lastTerm()).build();
-    return new OldShard(shard, old, Epochs.setup(old), end, whole);
+    return new OldShard(shard, old, Epochs.setup(old), end, whole, node);
   }
 
   /** What is replayed stays in memory, and a log may hold gigabytes of files' chunks. */

@@ -1,6 +1,7 @@
 package org.lattice.domain.restore;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -40,8 +41,14 @@ final class RoleSearch {
   private final Set<String> everOwners = new HashSet<>();
   private final Set<String> lowered = new HashSet<>();
 
-  /** By address, the changes that the backup lacks. */
-  private final Map<String, List<LastRole>> changes = new TreeMap<>();
+  /** By address, the changes that the other history lacks. */
+  private final Map<String, List<Change>> changes = new TreeMap<>();
+
+  private record Change(LastRole role, int rankBefore, long timeMillis) {
+    int rank() {
+      return Lowerings.rank(role);
+    }
+  }
 
   private RoleSearch() {}
 
@@ -50,10 +57,12 @@ final class RoleSearch {
         || (command.hasOrder() && changesParticipants(Stored.delta(command.getOrder().getDelta())));
   }
 
+  /** {@code earlier} says that the backup's epoch descends from that of the old data. */
   static void run(
       String domain,
       Store restored,
       Store old,
+      boolean earlier,
       Predicate<String> which,
       Consumer<Withdrawal.Participant> found) {
     for (String id : Stored.names(old, Keys.CONVERSATION.of())) {
@@ -63,11 +72,12 @@ final class RoleSearch {
         continue;
       }
       List<Version> history = find(old, id, 0, RoleSearch::changesParticipants);
-      Set<ByteString> shared = new HashSet<>();
-      find(restored, id, 0, RoleSearch::changesParticipants)
-          .forEach(version -> shared.add(version.hash()));
-      RoleSearch search = new RoleSearch();
-      history.forEach(version -> search.read(version, !shared.contains(version.hash())));
+      List<Version> backedUp = find(restored, id, 0, RoleSearch::changesParticipants);
+      RoleSearch search = of(history, backedUp);
+      if (earlier) {
+        RoleSearch since = of(backedUp, history);
+        search.lowered.removeIf(address -> search.beganAgain(address, since));
+      }
       for (String address : search.lowered) {
         LastRole.Builder last = search.last(address, domain);
         last.setCreation(origin(history.getFirst().entry().delta()));
@@ -76,26 +86,52 @@ final class RoleSearch {
     }
   }
 
+  private static RoleSearch of(List<Version> history, List<Version> other) {
+    Set<ByteString> shared = other.stream().map(Version::hash).collect(toSet());
+    RoleSearch search = new RoleSearch();
+    history.forEach(version -> search.read(version, !shared.contains(version.hash())));
+    return search;
+  }
+
+  /**
+   * Whether a later epoch took as much away, and then gave more by a change that was not merely
+   * sent again. An operator may have gone back to the old disks, so the clocks must agree.
+   */
+  private boolean beganAgain(String address, RoleSearch since) {
+    List<Change> own = requireNonNull(changes.get(address));
+    Change ended = own.getLast();
+    Set<LastRole.Origin> known = own.stream().map(one -> one.role.getChange()).collect(toSet());
+    return since.changes.getOrDefault(address, List.of()).stream()
+        .dropWhile(one -> one.rank() >= one.rankBefore || one.rank() > ended.rank())
+        .anyMatch(
+            one ->
+                one.rank() > one.rankBefore
+                    && one.timeMillis > ended.timeMillis
+                    && !known.contains(one.role.getChange()));
+  }
+
   private void read(Version version, boolean lost) {
-    Delta delta = version.entry().delta();
-    for (Op op : delta.ops()) {
+    for (Op op : version.entry().delta().ops()) {
       if (op instanceof Op.SetParticipant(String address, Role role)) {
-        set(address, role, delta, lost);
+        set(address, role, version, lost);
       } else if (op instanceof Op.RemoveParticipant(String address)) {
-        set(address, null, delta, lost);
+        set(address, null, version, lost);
       }
     }
   }
 
-  private void set(String address, @Nullable Role role, Delta delta, boolean lost) {
+  private void set(String address, @Nullable Role role, Version version, boolean lost) {
     Role before = role == null ? roles.remove(address) : roles.put(address, role);
     if (role == Role.OWNER) {
       everOwners.add(address);
     }
     if (lost) {
-      LastRole.Builder change = LastRole.newBuilder().setAddress(address).setChange(origin(delta));
+      LastRole.Builder change =
+          LastRole.newBuilder().setAddress(address).setChange(origin(version.entry().delta()));
       change.setRole(role == null ? "" : role.name());
-      changes.computeIfAbsent(address, _ -> new ArrayList<>()).add(change.build());
+      changes
+          .computeIfAbsent(address, _ -> new ArrayList<>())
+          .add(new Change(change.build(), Lowerings.rank(before), version.entry().timeMillis()));
       if (Lowerings.rank(role) < Lowerings.rank(before)) {
         lowered.add(address);
       }
@@ -103,7 +139,7 @@ final class RoleSearch {
   }
 
   private LastRole.Builder last(String address, String domain) {
-    List<LastRole> all = requireNonNull(changes.get(address));
+    List<LastRole> all = requireNonNull(changes.get(address)).stream().map(Change::role).toList();
     LastRole last = all.getLast();
     LastRole.Builder whole = last.toBuilder();
     all.reversed().stream()

@@ -1,5 +1,9 @@
 package org.lattice.domain.restore;
 
+import static org.lattice.domain.account.AccountRows.hasLeft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources;
@@ -9,6 +13,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+import org.lattice.domain.proto.WithdrawalsProto.Witness;
 
 /**
  * What a finding does. One from data that is <i>proven</i> later than all that the domain holds is
@@ -57,11 +62,38 @@ final class Verdicts {
       Withdrawal.Block found, boolean proven, long place, AccountChange change) {
     byte[] key = found.getKey().toByteArray();
     byte[] row = change.read(key);
-    if (row != null) {
-      long known = proven ? 0 : Blocks.stoodSince(row, place).orElse(0);
-      long since = Math.max(known, found.getStoodSinceMs());
-      change.write(Stored.put(key, Stored.wrap(Blocks.withStoodSince(row, since, place))));
+    if (row == null) {
+      return;
     }
+    Blocks.Note known = Blocks.note(row, place);
+    long since = found.getStoodSinceMs();
+    Witness sole = found.hasWitness() ? found.getWitness() : null;
+    if (known != null && !proven) {
+      since = Math.max(since, known.sinceMillis());
+      sole = known.sole();
+    }
+    boolean sure = since == Long.MAX_VALUE || seconds(found, known);
+    var note = new Blocks.Note(since, sure ? null : sole);
+    change.write(Stored.put(key, Stored.wrap(Blocks.with(row, note, place))));
+  }
+
+  /** All that is left to do for a finding which others cover. */
+  static void second(Withdrawal.Block found, long place, AccountChange change) {
+    byte[] key = found.getKey().toByteArray();
+    byte[] row = change.read(key);
+    Blocks.Note known = row == null ? null : Blocks.note(row, place);
+    if (row != null && known != null && seconds(found, known)) {
+      change.write(
+          Stored.put(key, Stored.wrap(Blocks.withStoodSince(row, known.sinceMillis(), place))));
+    }
+  }
+
+  private static boolean seconds(Withdrawal.Block found, Blocks.@Nullable Note known) {
+    Witness first = known == null ? null : known.sole();
+    return first != null
+        && found.hasWitness()
+        && found.getWitness().getLog() == first.getLog()
+        && found.getWitness().getNode() != first.getNode();
   }
 
   private static void account(Withdrawal.Account found, boolean proven, AccountChange change) {
@@ -73,15 +105,19 @@ final class Verdicts {
       return;
     }
     boolean unlinked = mayBeUnlinked(now, old);
-    if (unlinked
-        || mayBeBarred(now, old)
-        || (!now.getDisabled() && (old.getDisabled() || mayHaveEnded(now, old)))) {
+    boolean ended =
+        mayBeBarred(now, old)
+            || (!now.getDisabled() && (old.getDisabled() || mayHaveEnded(now, old)));
+    if (unlinked || (ended && !wasEnabledSince(now, found, change.epochs()))) {
       AccountRow.Builder locked = unlinked ? now.toBuilder().clearIdentity() : now.toBuilder();
       if (change.guarded().find(found.getName()) == null
           && old.hasIdentity()
           && (proven || Links.holder(change, old.getIdentity()) == null)) {
         // Otherwise its person would sign in as a newcomer.
         locked.setIdentity(old.getIdentity());
+      }
+      if (hasLeft(old) && !old.getLeftAs().isEmpty()) {
+        locked.setLeftAs(old.getLeftAs());
       }
       String why =
           old.getDisabled()
@@ -100,8 +136,17 @@ final class Verdicts {
     }
   }
 
-  private static boolean hasLeft(AccountRow row) {
-    return row.getLeft() || row.getDeactivated();
+  /**
+   * Enabling follows the end of every credential, so it settles what an earlier epoch had ended. An
+   * operator may have gone back to that epoch's disks, so the clocks must not say otherwise.
+   */
+  private static boolean wasEnabledSince(
+      AccountRow now, Withdrawal.Account old, List<Long> epochs) {
+    int ended = epochs.indexOf(old.getEpoch());
+    int enabled = epochs.indexOf(now.getEnabled().getEpoch());
+    return (enabled == epochs.size() - 1 || (ended >= 0 && ended < enabled))
+        && now.getEnabled().getTimeMs() > old.getRow().getChangedMs()
+        && !hasLeft(old.getRow());
   }
 
   /** Whether provisioning could enable an account that the operator may have disabled since. */

@@ -1,17 +1,19 @@
 package org.lattice.domain.restore;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Blocks;
+import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -71,6 +73,7 @@ final class WithdrawalSearch {
             domain,
             restored,
             old.store(),
+            old.epoch() != epoch && Epochs.lineage(restored).contains(old.epoch()),
             id -> both.contains(ShardKey.of(id, domain)),
             one -> found.addWithdrawalsBuilder().setParticipant(one));
       }
@@ -105,15 +108,15 @@ final class WithdrawalSearch {
     if (!continues && !found.getLater()) {
       return;
     }
+    long log = Coverages.key(old.epoch(), old.shard());
     restored.scan(
         Keys.BLOCKED.of(),
         Keys.end(Keys.BLOCKED.of()),
         (key, row) -> {
           long since = stoodSince(key, row, old.store(), found.getEnd().getIndex());
-          found
-              .addWithdrawalsBuilder()
-              .setBlock(
-                  Withdrawal.Block.newBuilder().setKey(Stored.wrap(key)).setStoodSinceMs(since));
+          Withdrawal.Block.Builder block = found.addWithdrawalsBuilder().getBlockBuilder();
+          block.setKey(Stored.wrap(key)).setStoodSinceMs(since);
+          old.node().ifPresent(node -> block.getWitnessBuilder().setLog(log).setNode(node));
           return true;
         });
   }
@@ -138,14 +141,14 @@ final class WithdrawalSearch {
    */
   private boolean isNews(OldShard old, Findings.Builder found) {
     Coverage backup = ofBackup().getCoverage();
-    found.setWhole(old.whole());
+    Coverage reached = found.getCoverage();
+    found.setWhole(old.whole()).setCoverage(requireNonNullElse(Withdrawals.backupOf(old), reached));
     if ((old.epoch() == epoch && found.getEnd().getIndex() <= index)
         || Coverages.covers(backup, found.getCoverage())) {
       return false;
     }
     found.setLater(
-        old.whole()
-            && Coverages.covers(found.getCoverage(), Coverages.asSeenFrom(found.getLog(), backup)));
+        old.whole() && Coverages.covers(reached, Coverages.asSeenFrom(found.getLog(), backup)));
     return true;
   }
 
@@ -158,7 +161,7 @@ final class WithdrawalSearch {
     rows.forEach(
         "",
         (name, row) -> {
-          findAccount(name, row, related && shared.test(name), found::addWithdrawals);
+          findAccount(name, row, related && shared.test(name), old.epoch(), found);
           return true;
         });
     rows.forEachKnownToken(
@@ -194,10 +197,11 @@ final class WithdrawalSearch {
   }
 
   /** A namesake never had the backup's password, so it can only show that the name is barred. */
-  private void findAccount(String name, AccountRow row, boolean same, Consumer<Withdrawal> found) {
+  private void findAccount(
+      String name, AccountRow row, boolean same, long oldEpoch, Findings.Builder found) {
     if (same ? !row.equals(backedUp.get(name)) : row.getDisabled()) {
       var account = Withdrawal.Account.newBuilder().setName(name).setRow(row).setApart(!same);
-      found.accept(Withdrawal.newBuilder().setAccount(account).build());
+      found.addWithdrawalsBuilder().setAccount(account.setEpoch(oldEpoch));
     }
   }
 

@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -92,6 +94,20 @@ public final class Withdrawals {
   /** Marks a restored store, in the same way on every node that this release restores. */
   public static void await(Store store) {
     store.write(new Store.Batch().put(Keys.WITHDRAWING.of(), new byte[] {Stored.FORMAT}));
+  }
+
+  /** Until such a store has run, it knows just what its backup covered. */
+  static void noteBackup(Store store, Coverage covered) {
+    byte[] row = Bytes.concat(new byte[] {Stored.FORMAT}, covered.toByteArray());
+    store.write(new Store.Batch().put(Keys.WITHDRAWING.of(), row));
+  }
+
+  /** Null for a store that has run, or that an earlier release restored. */
+  static @Nullable Coverage backupOf(OldShard old) {
+    byte[] row = old.epoch() == 0 ? old.store().get(Keys.WITHDRAWING.of()) : null;
+    return row == null || row.length <= 1
+        ? null
+        : Coverages.parse(Arrays.copyOfRange(row, 1, row.length));
   }
 
   /**
@@ -242,8 +258,11 @@ public final class Withdrawals {
     Coverage covered = Coverages.parse(change.read(Keys.COVERAGE.of()));
     // An epoch that the restore was to end has gone on, so the restore was given up.
     boolean abandoned = found.getEndedEpochsList().contains(Epochs.setup(ledger.store()));
-    if (abandoned || Coverages.covers(covered, found.getCoverage())) {
+    if (abandoned) {
       return rest.size();
+    }
+    if (Coverages.covers(covered, found.getCoverage())) {
+      return second(rest, change, ledger);
     }
     // Once the domain has gone on, no old data is later than it.
     boolean proven =
@@ -263,6 +282,20 @@ public final class Withdrawals {
     if (count == rest.size() && found.getWhole()) {
       Coverage both = Coverages.union(covered, found.getCoverage());
       change.write(Stored.put(Keys.COVERAGE.of(), both.toByteString()));
+    }
+    return count;
+  }
+
+  /**
+   * Likewise, for data that is covered. It may still show that a copy which was read did not lag.
+   */
+  private static int second(List<Withdrawal> rest, AccountChange change, Ledger ledger) {
+    int count = 0;
+    for (int blocks = 0; count < rest.size() && blocks < MOST_PER_ENTRY; count++) {
+      if (rest.get(count).hasBlock()) {
+        blocks++;
+        Verdicts.second(rest.get(count).getBlock(), ledger.appliedIndex(), change);
+      }
     }
     return count;
   }

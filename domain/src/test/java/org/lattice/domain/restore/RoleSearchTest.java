@@ -82,6 +82,26 @@ class RoleSearchTest {
         .containsExactly(BOB + " READER");
   }
 
+  /** Writer 5's invitation is in the old history too, and may have been sent again. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 7, 5000, false",
+    "false, 7, 5000, true",
+    "true, 5, 5000, true",
+    "true, 7, 1000, true"
+  })
+  void onlyANewInvitationInALaterEpochUndoesARemoval(
+      boolean earlier, long writer, long millis, boolean removed) {
+    Op editor = new Op.SetParticipant(BOB, Role.EDITOR);
+    Store old = after(3, CREATE, INVITE, order(ALICE, 5, editor), REMOVE);
+    Command.Builder again = order(ALICE, writer, editor).toBuilder();
+    again.getOrderBuilder().setTimeMs(millis);
+    Store backup =
+        after(3, CREATE, INVITE, order(ALICE, 6, new Op.RemoveParticipant(BOB)), again.build());
+
+    assertThat(found(backup, old, earlier)).isEqualTo(removed ? List.of(BOB + " ") : List.of());
+  }
+
   /** Such a delta is logged so that its text is kept. */
   @Test
   void aRemovalThatWasDeniedIsNotRepeated() {
@@ -117,11 +137,16 @@ class RoleSearchTest {
   }
 
   private static List<String> found(Store backup, Store old) {
+    return found(backup, old, false);
+  }
+
+  private static List<String> found(Store backup, Store old, boolean earlier) {
     List<String> found = new ArrayList<>();
     RoleSearch.run(
         "a.test",
         backup,
         old,
+        earlier,
         _ -> true,
         one -> found.add(one.getLast().getAddress() + " " + one.getLast().getRole()));
     return found;

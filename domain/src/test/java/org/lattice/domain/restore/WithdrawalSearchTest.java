@@ -6,9 +6,11 @@ import static org.lattice.replication.log.Position.RESTORE_GAP;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +23,7 @@ import org.lattice.domain.admin.Restore;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Enabling;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
@@ -177,6 +180,41 @@ class WithdrawalSearchTest {
     assertThat(accounts.get("erin").getLock()).isNotEmpty();
   }
 
+  /** The backup descends from epochs 5 and 1, and nothing orders epoch 3. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 99, false, false",
+    "5, 1, 99, false, false",
+    "1, 2, 101, false, true",
+    "1, 2, 99, true, true",
+    "3, 2, 99, false, true",
+    "1, 1, 99, false, true",
+    "1, 5, 99, false, true"
+  })
+  void onlyAnEnablingThatIsSurelyLaterSparesAnAccount(
+      long disabledIn, long enabledIn, long disabledMillis, boolean left, boolean locked) {
+    var enabling = Enabling.newBuilder().setEpoch(enabledIn).setTimeMs(100);
+    byte[] lineage = Bytes.concat(Longs.toByteArray(5), Longs.toByteArray(1), Longs.toByteArray(2));
+    restored.write(
+        erin(begun(4, 0), password("again", 1).setEnabled(enabling))
+            .put(Keys.LINEAGE.of(), lineage));
+
+    actOn(erin(begun(disabledIn, 0), disabled(1).setChangedMs(disabledMillis).setLeft(left)), 20);
+
+    assertThat(accounts.get("erin").getDisabled()).isEqualTo(locked);
+  }
+
+  @Test
+  void aLeaverWhoIsNewerThanTheBackupIsStillKnownByTheirExternalId() {
+    restored.write(begun(2, 0));
+
+    actOn(erin(begun(2, 0), disabled(1).setDeactivated(true).setLeftAs("e1")), BACKED_UP + 1);
+
+    AccountChange change = new AccountChange(restored, NOW_MILLIS);
+    assertThat(Links.lastHolder(change, Links.withoutIssuer("e1"))).isEqualTo("erin");
+    assertThat(accounts.get("erin").getLeft()).isTrue();
+  }
+
   @Test
   void dataInDoubtEnablesNobody() {
     restored.write(erin(begun(2, 0), disabled(1)));
@@ -240,7 +278,9 @@ class WithdrawalSearchTest {
     storage.store().close();
     try (Leftovers old = new Leftovers(storage)) {
       old.open();
-      OldShard root = OldShard.read("a.test", 0, old, new TestFederation(1).keyring("a.test"));
+      OldShard root =
+          OldShard.read(
+              "a.test", 0, OptionalInt.empty(), old, new TestFederation(1).keyring("a.test"));
       return Iterables.getOnlyElement(search.in(root, ImmutableRangeSet.of(Range.<Long>all())));
     }
   }

@@ -63,11 +63,9 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
 
   /** Whom a stored user stands for. */
   static Optional<Identity> identity(@Nullable String issuer, ResourceRow user) {
-    return issuer == null
-        ? Optional.empty()
-        : Optional.of(lastExternalId(user))
-            .filter(Links::isSubject)
-            .map(subject -> Links.identity(issuer, subject));
+    return Optional.of(lastExternalId(user))
+        .filter(Links::isSubject)
+        .map(id -> issuer == null ? Links.withoutIssuer(id) : Links.identity(issuer, id));
   }
 
   private static String lastExternalId(ResourceRow user) {

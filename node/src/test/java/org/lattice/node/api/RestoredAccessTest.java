@@ -133,6 +133,31 @@ class RestoredAccessTest {
     reader.steadily("GET " + PAD, "").ok();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItLockWhoeverWasEnabledSince(boolean beforeTheRestore) throws Exception {
+    byte[] earlier = backup();
+    domain.admin().disable("dave");
+    byte[] later = backup();
+    if (beforeTheRestore) {
+      domain.admin().enable("dave");
+    }
+    restore(later);
+    domain.admin().enable("dave");
+    LocalNode first = domain.nodes().getFirst();
+    first.process().kill();
+    MoreFiles.deleteRecursively(first.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
+    for (byte[] backup : List.of(later, earlier)) {
+      var _ = BackupFile.restore(first.config(), new ByteArrayInputStream(backup), true);
+    }
+
+    var _ = NodeData.setAside(first.config());
+    first.process().start();
+    first.awaitReady();
+
+    assertThat(domain.admin().accounts("")).noneMatch(Admin.Account::disabled);
+  }
+
   @Test
   void norDoesOneThatIsRepeatedToKeepTokens() throws Exception {
     Program reader = reader();
@@ -586,6 +611,45 @@ class RestoredAccessTest {
     assertThat(doubts()).containsExactly("alice");
     domain.admin().disable("alice");
     assertThat(doubts()).isEmpty();
+  }
+
+  /** Ann and Carol are let in again on purpose. Nobody knows any more that Dave was put out. */
+  @ParameterizedTest
+  @ValueSource(strings = {"set-aside-0", "set-aside-added/left-behind/shard-0-1"})
+  void dataThatAnEarlierRestoreMissedEndsOnlyWhatHasNotBegunAgain(String place, @TempDir Path away)
+      throws Exception {
+    setPassword("the password in the list");
+    byte[] first = backup();
+    for (Program one : List.of(ann, dave)) {
+      remove(alice, one).ok();
+    }
+    domain.admin().disable("carol");
+    domain.admin().disable("dave");
+    for (LocalNode node : domain.nodes()) {
+      node.process().stop();
+    }
+    for (LocalNode node : domain.nodes()) {
+      Files.move(node.dataDir(), away.resolve("node" + node.index()));
+    }
+    restore(first);
+    remove(alice, ann).ok();
+    give(alice, ann, "reader");
+    give(alice, dave, "reader");
+    give(alice, dave, "editor");
+    domain.admin().disable("carol");
+    domain.admin().enable("carol");
+    domain.admin().enable("dave");
+    byte[] second = backup();
+    for (LocalNode node : domain.nodes()) {
+      Path old = node.dataDir().resolve(place);
+      Files.createDirectories(old.resolveSibling(""));
+      Files.move(away.resolve("node" + node.index()), old);
+    }
+
+    assertThat(restore(second)).isEmpty();
+
+    assertThat(doubts()).containsExactly("dave", "dave@a.test in a.test/pad");
+    assertThat(roles()).containsExactly("alice@a.test owner", "ann@a.test reader");
   }
 
   @Test
