@@ -230,6 +230,37 @@ class BlockedInvitationsTest extends CallStory {
     assertThat(bobReads()).isEqualTo("not_found");
   }
 
+  /** Either he puts it again, or his server has heard all that the host had. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void soDoesOneThatNothingOrAFastClockHasDated(boolean madeSince, boolean putAgain) {
+    if (!madeSince) {
+      block(0);
+    }
+    ByteString backup = backUp(B);
+    if (putAgain) {
+      federation.linkDown(A);
+    }
+    shiftClocks(B, 3_600_000);
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(20));
+    if (madeSince) {
+      block(nodeOf(BOB).process().wallMillis());
+    }
+    shiftClocks(B, -3_600_000);
+    federation.runFor(ofSeconds(20));
+    if (putAgain) {
+      block(nodeOf(BOB).process().wallMillis());
+    }
+
+    invite();
+    federation.heal(A);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(copy().version()).as("he has left").isEqualTo(2);
+  }
+
   private void shiftClocks(String domain, long millis) {
     federation.domain(domain).nodes().forEach(node -> node.moveClock(millis));
   }

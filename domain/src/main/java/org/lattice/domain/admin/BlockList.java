@@ -52,8 +52,11 @@ public record BlockList(DomainAccess domain, String address) {
         : row;
   }
 
-  private boolean wasLifted(byte[] row) {
-    return Blocks.stoodSince(row, ledger().appliedIndex()).orElse(0) == Long.MAX_VALUE;
+  /** A restore may have left it lifted, unknown, or dated by a clock that was fast. */
+  private boolean saysMore(Row row, byte[] old) {
+    long index = ledger().appliedIndex();
+    return Blocks.stoodSince(row.getValue().toByteArray(), index).orElse(Long.MAX_VALUE)
+        < Blocks.stoodSince(old, index).orElse(Long.MAX_VALUE);
   }
 
   private Ledger ledger() {
@@ -66,7 +69,7 @@ public record BlockList(DomainAccess domain, String address) {
         domain,
         change -> {
           byte[] old = change.read(row.getKey().toByteArray());
-          if (old == null ? row.hasValue() : !row.hasValue() || wasLifted(old)) {
+          if (old == null ? row.hasValue() : !row.hasValue() || saysMore(row, old)) {
             change.write(row);
           }
           change.awaitEarlierLeaders();

@@ -48,11 +48,7 @@ public final class Declining {
     String declined =
         histories.after(copy, base - 1).versionsAfter(base - 1).getFirst().writer().author();
     Predicate<Version> invites =
-        version ->
-            !version.writer().author().equals(declined)
-                && version.entry().ops().stream()
-                    .anyMatch(
-                        op -> op instanceof Op.SetParticipant set && set.address().equals(guest));
+        version -> !version.writer().author().equals(declined) && sets(version, guest);
     boolean invited = ordered.stream().anyMatch(invites);
     long at = Math.max(base, copy.version - MOST_VERSIONS_READ);
     while (!invited && at < copy.version) {
@@ -63,6 +59,25 @@ public final class Declining {
     if (invited) {
       throw new Refusal(Refusal.FORBIDDEN, "Someone else has invited " + guest + " since.");
     }
+  }
+
+  /** The last version that gives the guest a role, from that one on. */
+  public static long lastInvitation(
+      Ledger ledger, ConversationCopy copy, String guest, long first) {
+    long last = first;
+    for (long at = first; at < copy.version; ) {
+      Segment segment = ledger.histories().after(copy, at);
+      for (Version version : segment.versionsAfter(at)) {
+        last = sets(version, guest) ? version.number() : last;
+      }
+      at = segment.end();
+    }
+    return last;
+  }
+
+  private static boolean sets(Version version, String guest) {
+    return version.entry().ops().stream()
+        .anyMatch(op -> op instanceof Op.SetParticipant set && set.address().equals(guest));
   }
 
   private static long writer(ByteString hash, @Nullable String heir) {

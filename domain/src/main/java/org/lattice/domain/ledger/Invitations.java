@@ -115,6 +115,12 @@ public final class Invitations {
     return row != null && index(row) < index;
   }
 
+  /** The entry of the log that brought its last invitation, or 0. */
+  public long invitedIndex(String address, String conversation) {
+    byte[] row = store.get(Keys.INBOX.of(address, conversation));
+    return row == null ? 0 : index(row);
+  }
+
   boolean existedBefore(String address, long index) {
     return account(address) != null && createdIndex(address) < index;
   }

@@ -137,7 +137,7 @@ public final class KeyClock {
     }
   }
 
-  long wallMillis() {
+  public long wallMillis() {
     return Math.clamp(loop.wallMillis(), 1, Limits.MAX_INTEGER);
   }
 }

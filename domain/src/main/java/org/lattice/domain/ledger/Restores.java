@@ -60,6 +60,12 @@ public final class Restores {
         && Stored.wrap(row).endsWith(Stored.wrap(Ints.toByteArray(era)));
   }
 
+  /** The same, but going by when it was said, and not by whether it has been by now. */
+  public boolean hadCaughtUp(String host, long index) {
+    byte[] row = store.get(Keys.RESTORED.of(host));
+    return row != null && index(row) < index && !lieBetween(index(row), index);
+  }
+
   /** The first version whose number may have been another entry's. It may be yet to come. */
   public long firstAmbiguous(ConversationCopy copy) {
     if (copy.reorderedFrom != 0) {

@@ -16,6 +16,7 @@ import org.lattice.domain.ledger.Declining;
 import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.Version;
@@ -36,8 +37,13 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     if (version == 0 || version > copy.version()) {
       return false;
     }
-    ByteString hash = ledger.histories().hashAt(copy, version);
-    Delta plain = Declining.of(address, version, hash, null);
+    boolean wasOvertaken = wasOvertaken(copy, address, version);
+    if (wasOvertaken && (Access.isLeaving(copy, address) || !isCurrent(copy, address))) {
+      return true;
+    }
+    long base = wasOvertaken ? Declining.lastInvitation(ledger, copy, address, version) : version;
+    ByteString hash = ledger.histories().hashAt(copy, base);
+    Delta plain = Declining.of(address, base, hash, null);
     var refusal = ledger.refusals().of(copy, plain.writer());
     if (refusal != null && !refusal.getCode().equals(Refusal.LAST_OWNER)) {
       return false;
@@ -66,7 +72,7 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
         return true;
       }
     }
-    if (!copy.hosted() && !current.isCurrent(copy, address)) {
+    if (!wasOvertaken && !isCurrent(copy, address)) { // Each yes is given only once.
       return true;
     }
     Optional<Delta> departure =
@@ -75,11 +81,25 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
             : Departures.heirs(ledger, roster, address)
                 .filter(_ -> roster.role(address) == Role.OWNER)
                 .limit(MOST_HEIRS_TRIED)
-                .map(heir -> Declining.of(address, version, hash, heir))
+                .map(heir -> Declining.of(address, base, hash, heir))
                 .filter(delta -> !Reviews.isTaken(ledger, copy, roster, delta.writer()))
                 .findFirst();
     departure.ifPresent(submit);
     return departure.isPresent();
+  }
+
+  /**
+   * Whether the host has refused a departure since someone else had set the account's role. Before
+   * format 5, the row stays with the first invitation if that person is blocked too.
+   */
+  private boolean wasOvertaken(ConversationCopy copy, String address, long version) {
+    Delta first = Declining.of(address, version, ledger.histories().hashAt(copy, version), null);
+    var refusal = ledger.refusals().of(copy, first.writer());
+    return refusal != null && refusal.getCode().equals(Refusal.FORBIDDEN);
+  }
+
+  private boolean isCurrent(ConversationCopy copy, String address) {
+    return copy.hosted() || current.isCurrent(copy, address);
   }
 
   /** Where no old data says, the history does: a block would have taken the account out. */
@@ -87,14 +107,26 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     Version invitation = Departures.versionAt(ledger, copy, version);
     long invited = current.onOwnClock(copy.host(), invitation.entry().timeMillis());
     long restored = ledger.invitations().beganMillis();
+    boolean isNew =
+        restored > ledger.keyClock().wallMillis() && followsCatchUp(copy, address, version);
     return Blocks.against(ledger.store(), address, invitation.writer().author())
         .map(row -> Blocks.stoodSince(row, ledger.appliedIndex()))
         .anyMatch(
             since -> {
               long doubt = since.equals(OptionalLong.of(Long.MAX_VALUE)) ? DOUBT_MILLIS : 0;
-              return since.orElse(Long.MAX_VALUE) <= invited
+              return isNew
+                  || since.orElse(Long.MAX_VALUE) <= invited
                   || (!copy.hosted() && invited >= restored + doubt);
             });
+  }
+
+  /** Shows an invitation to be newer than a restore that a fast clock has dated. */
+  private boolean followsCatchUp(ConversationCopy copy, String address, long version) {
+    long arrived = ledger.invitations().invitedIndex(address, copy.id());
+    return !copy.hosted()
+        && version == Blocks.declinedAt(ledger.store(), copy.id(), address)
+        && !Restores.lieBetween(arrived, ledger.appliedIndex())
+        && ledger.cache().restores().hadCaughtUp(copy.host(), arrived);
   }
 
   private void admit(ConversationCopy copy, String address) {
