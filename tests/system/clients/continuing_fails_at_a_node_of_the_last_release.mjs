@@ -7,7 +7,7 @@ import path from "node:path";
 const present = path.resolve(process.env.LATTICE ?? "target/current/bin/lattice");
 process.env.LATTICE = execFileSync("tests/system/release", ["0.4.0"], { encoding: "utf8" }).trim();
 const { chromium, using } = await import("../harness/pages.mjs");
-const { control, run, until, within } = await import("../harness/rig.mjs");
+const { control, run, within } = await import("../harness/rig.mjs");
 
 await run(async (federation) => {
   const alice = await federation.account("alice", "alpha.test");

@@ -186,6 +186,42 @@ class HeldOrderTest extends CallStory {
     assertThat(List.of(answer(first), answer(second))).containsOnly("removed");
   }
 
+  @Test
+  void aWriteDoesNotOvertakeARemovalInAnEditor() {
+    OpenConversation bob = typist();
+    federation.linkDown(A);
+    for (int n = 0; n < 100; n++) {
+      User.type(bob, "k");
+      federation.runFor(ofMillis(50));
+    }
+    bob.edit(editor -> editor.removeParticipant(ANN));
+    federation.runFor(ofSeconds(1));
+    var secret = post(BOB, "secret", "A secret.");
+    federation.runFor(ofSeconds(1));
+    federation.heal(A);
+
+    assertThat(version(secret)).isEqualTo(104);
+  }
+
+  @Test
+  void editorsThatChangePeopleByTurnsDoNotWaitForEachOther() {
+    List<OpenConversation> editors = List.of(typist(), typist());
+    federation.linkDown(A);
+    for (int n = 0; n < 6; n++) {
+      String guest = "cat" + n + "@a.test";
+      federation.enrol(guest);
+      User.type(editors.get(n % 2), "k");
+      federation.runFor(ofMillis(200));
+      editors.get(n % 2).edit(editor -> editor.setParticipant(guest, Role.READER));
+      federation.runFor(ofMillis(200));
+      var _ = write(BOB, guest).apply(PAD, invitation("dan" + n + "@a.test"));
+      federation.runFor(ofMillis(200));
+    }
+    federation.heal(A);
+
+    federation.await("all are saved", ofSeconds(10), () -> alice.version() == 3 + 6 * 3);
+  }
+
   /** An editor of Bob's whose first delta is saved. */
   private OpenConversation typist() {
     OpenConversation bob = federation.user(BOB).open(PAD);

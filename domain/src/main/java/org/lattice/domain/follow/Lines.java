@@ -5,16 +5,20 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.SortedSetMultimap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Outbox;
 
 /**
  * Keeps the order of an author's writers in one conversation, of which each write of a program is
@@ -23,8 +27,8 @@ import org.lattice.document.WriterId;
  * <p>Their first deltas stand in a line. Each names the one before it, which the host then saves
  * first. If the host cannot do that, or the delta is large, it waits until it is first in line.
  *
- * <p>Later deltas wait only for changes of other people, since those decide who reads them and whom
- * their mentions call.
+ * <p>A change of other people decides who reads what follows, and whom its mentions call. So it is
+ * awaited by later deltas too, and also if it is a later delta itself.
  */
 final class Lines {
   private static final int WINDOW = 64;
@@ -40,8 +44,8 @@ final class Lines {
   /** Those of them that others wait for. */
   private final SetMultimap<Line, WriterProgress> awaited = LinkedHashMultimap.create();
 
-  /** Those of these that change other people. */
-  private final SetMultimap<Line, WriterProgress> changes = LinkedHashMultimap.create();
+  /** The unanswered changes of other people, oldest first. */
+  private final SetMultimap<Line, Change> changes = LinkedHashMultimap.create();
 
   private long tickets;
   private boolean hostKeepsOrder;
@@ -52,7 +56,15 @@ final class Lines {
     }
   }
 
+  /** What has a ticket waits only for what has a lower one, so nothing waits in a circle. */
+  private record Change(WriterProgress writer, long number, long ticket) {}
+
   static final class Place {
+    private final Deque<Change> changes = new ArrayDeque<>(0);
+
+    /** Its held deltas have been looked through for changes up to this number. */
+    private long seen = 1;
+
     /** Grows with each writer that lines up. 0 outside the line. */
     private long ticket;
 
@@ -84,10 +96,32 @@ final class Lines {
       lines.put(Line.of(writer), writer);
       awaited.put(Line.of(writer), writer);
       writer.place.small = small;
+      forget(writer, _ -> true);
+      writer.place.seen = 1;
       if (changesOthers(first)) {
-        changes.put(Line.of(writer), writer);
+        add(new Change(writer, 1, writer.place.ticket));
       }
     }
+  }
+
+  void held(WriterProgress writer, Outbox outbox) {
+    for (Delta delta : outbox.after(writer.key.writer(), writer.place.seen)) {
+      writer.place.seen = delta.number();
+      if (changesOthers(delta)) {
+        add(new Change(writer, delta.number(), ++tickets));
+      }
+    }
+  }
+
+  private void add(Change change) {
+    changes.put(Line.of(change.writer), change);
+    change.writer.place.changes.add(change);
+  }
+
+  /** Nobody waits any more for the writer's changes with these numbers. */
+  void forget(WriterProgress writer, LongPredicate numbers) {
+    writer.place.changes.removeIf(
+        change -> numbers.test(change.number) && changes.remove(Line.of(writer), change));
   }
 
   /** Returns those whose first delta may have to be sent now, or sent again with another name. */
@@ -110,7 +144,7 @@ final class Lines {
    * may have to be sent now.
    */
   List<WriterProgress> pass(WriterProgress writer) {
-    changes.remove(Line.of(writer), writer);
+    forget(writer, number -> number == 1);
     return awaited.remove(Line.of(writer), writer)
         ? awaited.get(Line.of(writer)).stream().limit(window()).filter(it -> it.sent == 0).toList()
         : List.of();
@@ -128,7 +162,7 @@ final class Lines {
     return writer.place.ticket != 0
         && (other.place.ticket > writer.place.ticket
             || changes.get(Line.of(writer)).stream()
-                .anyMatch(change -> change.place.ticket > writer.place.ticket));
+                .anyMatch(change -> change.ticket > writer.place.ticket));
   }
 
   boolean waitsInLine(WriterProgress writer) {
@@ -145,20 +179,35 @@ final class Lines {
    */
   boolean waitsForChange(WriterProgress writer, long number) {
     Place place = writer.place;
-    if (changes.isEmpty() || number <= Math.max(place.clear, writer.mostSent)) {
+    if (changes.isEmpty() || number <= writer.mostSent) {
+      return false;
+    }
+    if (number == 1) {
+      return changesUpTo(writer, place.ticket).anyMatch(change -> change.number > 1);
+    }
+    if (number <= place.clear) {
       return false;
     }
     if (number > place.awaiting) {
       place.awaiting = Math.max(number, lastHeld.applyAsLong(writer));
       place.awaitedTicket = tickets;
     }
-    if (changes.get(Line.of(writer)).stream()
-        .takeWhile(other -> other.place.ticket <= place.awaitedTicket)
-        .anyMatch(other -> !other.equals(writer))) {
+    for (Change own : place.changes) {
+      if (own.number >= number) {
+        return changesUpTo(writer, Math.min(own.ticket, place.awaitedTicket)).findAny().isPresent();
+      }
+    }
+    if (changesUpTo(writer, place.awaitedTicket).findAny().isPresent()) {
       return true;
     }
     place.clear = place.awaiting;
     return false;
+  }
+
+  private Stream<Change> changesUpTo(WriterProgress writer, long ticket) {
+    return changes.get(Line.of(writer)).stream()
+        .takeWhile(change -> change.ticket <= ticket)
+        .filter(change -> !change.writer.equals(writer));
   }
 
   /** How many of a line may be on their way. */
@@ -168,16 +217,19 @@ final class Lines {
 
   /** The author's own role may fall, and what they wrote before that must not come after it. */
   private static boolean changesOthers(Delta delta) {
-    List<String> people =
-        delta.ops().stream()
-            .flatMap(
-                op ->
-                    switch (op) {
-                      case Op.SetParticipant set -> Stream.of(set.address());
-                      case Op.RemoveParticipant removal -> Stream.of(removal.address());
-                      default -> Stream.<String>empty();
-                    })
-            .toList();
-    return !people.isEmpty() && !people.contains(delta.writer().author());
+    boolean changes = false;
+    for (Op op : delta.ops()) {
+      String address =
+          switch (op) {
+            case Op.SetParticipant set -> set.address();
+            case Op.RemoveParticipant removal -> removal.address();
+            default -> null;
+          };
+      if (delta.writer().author().equals(address)) {
+        return false;
+      }
+      changes |= address != null;
+    }
+    return changes;
   }
 }

@@ -154,6 +154,7 @@ public final class Submitter {
   public void held(ConversationCopy copy, WriterId id) {
     WriterProgress writer = progress(copy.id(), id);
     lineUp(writer, copy.outbox().find(id, 1));
+    lines.held(writer, copy.outbox());
     long last = copy.outbox().lastNumber(id);
     if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
       // It overtook one that could not be hurried, and that had not reached the outbox yet.
@@ -172,6 +173,7 @@ public final class Submitter {
         continue;
       }
       long number = delta.number();
+      lines.forget(writer, change -> change <= number);
       leaveLine(writer, true);
       long last = copy.outbox().lastNumber(delta.writer());
       writer.sent = Math.max(writer.sent, number);
@@ -179,6 +181,7 @@ public final class Submitter {
       writer.waitingSinceNanos = term.loop().nanos();
       if (last == 0 && writer.sent == number) {
         writers.remove(writer.key, writer);
+        lines.forget(writer, _ -> true);
       } else if (last > writer.sent) {
         send(writer);
       }
@@ -200,8 +203,11 @@ public final class Submitter {
   /** A refusal has been applied to the outbox. */
   public void dropped(ConversationCopy copy, WriterId id) {
     WriterProgress writer = writers.get(new WriterProgress.Key(copy.id(), id));
-    if (writer != null && copy.outbox().find(id, 1) == null) {
-      leaveLine(writer, false);
+    if (writer != null) {
+      lines.forget(writer, change -> copy.outbox().find(id, change) == null);
+      if (copy.outbox().find(id, 1) == null) {
+        leaveLine(writer, false);
+      }
       wakeOthers(copy.id());
     }
   }
@@ -443,6 +449,7 @@ public final class Submitter {
         writer.attempts += writer.mostSent > 0 ? 1 : 0;
         startAgain(writer);
         if (hasHadItsTurn(writer)) {
+          lines.forget(writer, _ -> true);
           sendFromFirst(lines.pass(writer));
           wakeOthers(writer.key.conversation());
         }
@@ -454,6 +461,7 @@ public final class Submitter {
   private void startAgain(WriterProgress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
       writers.remove(writer.key, writer);
+      lines.forget(writer, _ -> true);
       leaveLine(writer, false);
       return;
     }

@@ -39,24 +39,41 @@ final class Remaining {
                     && (!ledger.access().lists(copy, address)
                         || ledger.invitations().standing(address) != Standing.PRESENT));
     EndedRoles.forEachWaiting(ledger, copy.id(), left::lower);
+    Map<String, Role> roles = new HashMap<>(document.participants());
     for (WriterId writer : copy.outbox().writers()) {
       for (Delta held : copy.outbox().after(writer, 0)) {
-        left.heed(document, held);
+        left.heed(document, roles, held);
       }
     }
     return left.people;
   }
 
-  private void heed(Conversation document, Delta held) {
-    Role actor = document.role(held.writer().author());
+  /**
+   * {@code roles} are those that the earlier held changes leave. Any of those may be refused, so a
+   * change counts if it is allowed with them or without them.
+   */
+  private void heed(Conversation document, Map<String, Role> roles, Delta held) {
+    String author = held.writer().author();
     for (Op op : held.ops()) {
-      if (op instanceof Op.RemoveParticipant(String address)
-          && mayLower(actor, document.role(address))) {
-        lower(address, null);
-      } else if (op instanceof Op.SetParticipant(String address, Role role)
-          && mayLower(actor, document.role(address))) {
-        lower(address, role);
+      switch (op) {
+        case Op.RemoveParticipant(String address) -> heed(document, roles, author, address, null);
+        case Op.SetParticipant(String address, Role role) ->
+            heed(document, roles, author, address, role);
+        default -> {}
       }
+    }
+  }
+
+  private void heed(
+      Conversation document,
+      Map<String, Role> roles,
+      String author,
+      String address,
+      @Nullable Role role) {
+    if (mayLower(document.role(author), document.role(address))
+        || mayLower(roles.get(author), roles.get(address))) {
+      lower(address, role);
+      roles.compute(address, (_, _) -> role);
     }
   }
 

@@ -1,0 +1,60 @@
+"""Someone is sent text that was written after their removal had been answered as held.
+
+While the host is away, Bob types 30 keys in his editor and removes Cat in that same editor, as the
+web app does. All is held. He then posts a secret: over HTTP, or with --tab in a second editor.
+Cat follows the conversation, and should not be sent it.
+
+--control: the removal is an HTTP write. --old: both domains run 0.4.0.
+"""
+
+import http.client
+import sys
+
+from links import start
+from rig import CONTROL, LATTICE, Rig, each, main, need, release, until
+from sockets import Socket, Writer
+
+
+def hold(socket: Socket, *messages: dict) -> None:
+    socket.send(*messages)
+    before = len(socket.all("held"))
+    need(socket.expect("held", 20, before + 1), f"it was not held: {socket.heard[-2:]}")
+
+
+def story(rig: Rig) -> str | None:
+    launcher = release("0.4.0") if "--old" in sys.argv else LATTICE
+    alpha, beta = rig.domain("alpha.test", 1, launcher), rig.domain("beta.test", 1, launcher)
+    rig.federate()
+    each(alpha.add, ("ann", "cat"))
+    beta.add("bob")
+    pad = alpha.create("ann", "pad", "bob@beta.test", "cat@alpha.test")
+    path = f"/conversations/{pad}"
+    beta.save("bob", "GET", path)
+    link = http.client.HTTPConnection("127.0.0.1", alpha.nodes[0].port)
+    link.request("GET", f"/v1{path}/events",
+                 headers={"Authorization": "Bearer " + alpha.tokens["cat"]})
+    events: list[bytes] = []
+    following = start(events.extend, link.getresponse())
+    socket, editor = Socket(beta.nodes[0], beta.tokens["bob"]), Writer("bob@beta.test", pad)
+    socket.send(editor.post("One moment"))
+    need(socket.expect("saved", 20), "the first key was not saved")
+    rig.relay.stop()
+    for _ in range(30):
+        hold(socket, editor.post("k"))
+    if CONTROL:
+        said = beta.ask("bob", "DELETE", f"{path}/participants/cat@alpha.test?wait=0", None, "out")
+        need(said[0] == 202, str(said))
+    else:
+        hold(socket, editor.submit({"remove_participant": "cat@alpha.test"}))
+    if "--tab" in sys.argv:
+        hold(Socket(beta.nodes[0], beta.tokens["bob"]), Writer("bob@beta.test", pad).post("SECRET"))
+    else:
+        said = beta.ask("bob", "POST", f"{path}/messages?wait=0", {"text": "SECRET"}, "secret")
+        need(said[0] == 202, str(said))
+    rig.relay.start()
+    until("Cat's stream ends", lambda: not following.is_alive())
+    need(b"removed" in b"".join(events), f"the stream ended with {events[-3:]}")
+    return "Cat was sent the secret" if b"SECRET" in b"".join(events) else None
+
+
+main(story)
