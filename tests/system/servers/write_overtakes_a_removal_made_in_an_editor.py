@@ -9,13 +9,14 @@ Cat follows the conversation, and should not be sent it.
 
 import http.client
 import sys
+from typing import Any
 
 from links import start
 from rig import CONTROL, LATTICE, Rig, each, main, need, release, until
 from sockets import Socket, Writer
 
 
-def hold(socket: Socket, *messages: dict) -> None:
+def hold(socket: Socket, *messages: dict[str, Any]) -> None:
     socket.send(*messages)
     before = len(socket.all("held"))
     need(socket.expect("held", 20, before + 1), f"it was not held: {socket.heard[-2:]}")
