@@ -525,12 +525,28 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 108.1 to 108.7 | [What the fixes of disks and memory left or caused](108-after-the-fixes-of-disks-and-memory.md) |
 | 109.1 to 109.8 | [What the fixes of searches, names and order left or caused](109-after-the-fixes-of-answers.md) |
 | 110.1 to 110.8 | [What the fixes of access left or caused](110-after-the-fixes-of-access.md) |
-| 111.5, 111.8 and 111.9 | [still open in the editor](111-open-in-the-editor.md) |
 | 111.1, 111.2 and 111.6 | [a paste in Firefox broke lines in the wrong places](111.1-firefox-paste-split-lines.md) |
 | 111.10 | [deleting a word took the anchor of its inline reply](111.10-word-deletion-took-an-anchor.md) |
 | 111.3 | [a hook cut addresses short](111.3-hook-cut-addresses-short.md) |
 | 111.4 | [a successor had someone who was removed in another tab](111.4-successor-missed-another-tabs-removal.md) |
 | 111.7 | [redo of a cancelled upload put the file in the wrong place](111.7-redo-misplaced-an-upload.md) |
+| 109.7 | [Steady posts to another domain fell ever further behind](109.7-held-writes-fell-behind.md) |
+| 110.5 | [A lagging node's old data made a lifted block remove a reader](110.5-lagging-data-vouched-for-a-block.md) |
+| 110.6 | [Someone who left before sign-on was set up could sign on](110.6-leaver-from-before-sign-on.md) |
+| 110.7 | [Old data that an earlier restore had missed undid later access](110.7-missed-data-undid-later-access.md) |
+| 111.5 | [Chromium glued the lines of a grid of code](111.5-grid-of-code-was-glued.md) |
+| 111.8 | [globs with an ending, and casts, lost their asterisks](111.8-globs-and-casts-lost-their-asterisks.md) |
+| 111.9 | ["Not all saved" stayed after the text was discarded elsewhere](111.9-discarded-text-stayed-unsaved.md) |
+| 112.3, 112.5, 112.8 | [A change of role was judged without the author's held writes](112.3-held-changes-of-role.md) |
+| 112.1, 112.6, 112.7, 114.6 | [Wrong answers beside held or slow writes](112.6-final-answers-that-were-wrong.md) |
+| 113.1 | [One failed disk made a split domain refuse every file](113.1-failed-disk-taken-for-full.md) |
+| 114.1 | [After a restore under a fast clock, a standing block stopped nothing](114.1-fast-clock-voided-a-standing-block.md) |
+| 114.2 | [A newer host refused a blocker's departure, and none followed](114.2-newer-host-refused-a-departure.md) |
+| 114.5 | [The app cannot continue a conversation at a node of 0.4.0 while an edit is held (open)](114.5-continuing-at-an-old-node.md) |
+| 114.7, 114.3 | [A node trusted a sibling of 0.4.0 to do what only 0.5.0 does](114.7-mixed-releases.md) |
+| 112.2, 112.4, 115.1 to 115.3, 116.1 | [An edit overtook its author's removal or invitation](115.1-edits-overtook-changes-of-people.md) |
+| 115.4 | [The Java client's invitation outlived a refused creation](115.4-invitation-outlived-a-refused-creation.md) |
+| 116.2, 116.3, 115.5 | [Held writes froze a domain, swapped, or were refused](116.2-lines-in-a-stopped-copy.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
 | 99.3 | [After a second restore, a block let in invitations from the outage](99.3-second-restore-let-invitations-in.md) |
 | 99.4, 99.5 | [A search for people missed names without saying so](99.4-searches-missed-late-names.md) |
