@@ -8,4 +8,8 @@
 
 **Test.** clients/chromium_paste_glues_the_lines_of_a_grid_of_code.mjs, which also copies a row, and six rows in typed-and-pasted.test.ts. The three of lines failed first.
 
-**Cost.** It is a guess, as the clipboard does not say. Unnamed lines of one bare word each are still joined, and so are the boxes of a grid that does not keep its spaces. A row of few tokens with no blank between them, such as `f` and `("a b")`, is now split, as in the browser's own plain text.
+**Second fix.** Lines of one bare word were still glued, and so was a grid of prose. Boxes of code are lines too if at least half of their seams would run two words together (`wouldRunTogether`), since the tokens of a row meet at signs. Other boxes get a blank at each such seam. The script has both cases, and a row that must stay whole. Two more rows in typed-and-pasted.test.ts failed first.
+
+**Cost.** It is a guess, as the clipboard does not say. A row of few tokens with no blank between them, such as `f` and `("a b")`, or `10` and `px`, is split, as in the browser's own plain text. In a row of prose, a word that is styled only in part gains a blank, unless that part is a `mark`.
+
+**Open.** A grid of prose becomes one line. Its data is that of a row such as `Do`, `not` and `restart`, and splitting that was 111.1. clients/chromium_pastes_a_grid_of_prose_as_one_line.mjs is tagged `known issue`.

@@ -5,11 +5,14 @@ import { chromium, using } from "../harness/pages.mjs";
 import { control, run, show } from "../harness/rig.mjs";
 
 const PORT = Number(process.env.BASE_PORT ?? 24100) + 90;
-const STYLE = control ? "" : "code{display:grid} .row{display:flex}";
+const STYLE = control ? "" : "code,.prose{display:grid} .row{display:flex}";
 /** What is copied, and the text that the page shows. */
 const PAGES = [
   ["<pre><code><span><span>rm</span><span> -r build</span></span>\n<span><span>ls</span><span> src</span></span></code></pre>", "rm -r build\nls src"],
   ["<pre><code><span>cd old</span>\n<span>ls</span></code></pre>", "cd old\nls"],
+  ["<pre><code><span>pwd</span>\n<span>ls</span></code></pre>", "pwd\nls"],
+  ["<div class=prose><span>Stop the server.</span> <span>Wait</span> <b>a minute</b></div>", "Stop the server. Wait a minute"],
+  ["<div class=row>db-<b>prod</b>-7.pro<mark>duct</mark>ion</div>", "db-prod-7.production"],
   ["<pre><code class=row><span>rm</span><span> -r </span><span>'old build'</span></code></pre>", "rm -r 'old build'"],
 ];
 

@@ -147,6 +147,8 @@ const inCell = (html: string) => `<table><tr><td>a<td>${html}<td>z</table>`;
 const boxes = (...all: string[]) =>
   all.map((html) => `<span style="white-space:pre">${html}</span>`).join("");
 
+const prose = (...all: string[]) => boxes(...all).replaceAll("space:pre", "space:normal");
+
 const PASTED: [html: string, lines: string[], text?: string][] = [
   // As Firefox copies them, with nothing of what the page's style sheets say.
   ["<div class=log>  a  b\n\n  <b>c</b>\td</div>", ["  a  b", "", "  c\td"], "  a  b\n\n  c\td"],
@@ -159,9 +161,29 @@ const PASTED: [html: string, lines: string[], text?: string][] = [
   [boxes("echo ", "'a b'"), ["echo 'a b'"], "echo \n'a b'"],
   [boxes("f", "(", "'a b'", ")"), ["f('a b')"], "f\n(\n'a b'\n)"],
   [boxes("a b", "<i>c d</i>"), ["a bc d"], "a bc d"],
+  [boxes("pwd", "ls", "./run"), ["pwd", "ls", "./run"], "pwd\nls\n./run"],
+  [boxes("fmt.", "Println", "(", "x"), ["fmt.Println(x"], "fmt.\nPrintln\n(\nx"],
+  [prose("Stop it.", "Wait", "5", "%"), ["Stop it. Wait 5%"], "Stop it.\nWait\n5\n%"],
+  [prose("db-", "prod", "-7"), ["db-prod-7"], "db-\nprod\n-7"],
+  [prose("pro", "duct"), ["product"], "product"],
   // The plain text of mail may be wrapped, and that of a flex row has a line for each box.
   ["<p>a b</p>", ["a b"], "a\nb"],
-  ["<p class=row><i>a</i> <i>b</i><i class=inline>c</i></p>", ["a bc"], "a\nb\nc"],
+  ["<p class=row><i>a</i> <i>b</i><i class=inline>c</i></p>", ["a b c"], "a\nb\nc"],
+  ["<p><i class=d-block>a</i><i class='x md:block'>b</i>c</p>", ["a", "b", "c"], "abc"],
+  ["<p><i class='block sm:inline'>a</i><i class=wp-block>b</i></p>", ["ab"], "ab"],
+  ["<p><i class=inline-block>a</i><i>.b</i></p>", ["a.b"], "a\n.b"],
+  [
+    "<p><kbd>cd /tmp/</kbd><!-- --><kbd>./run x</kbd></p>",
+    ["cd /tmp/ ./run x"],
+    "cd /tmp/\n./run x",
+  ],
+  [
+    "<p>see (<i>the docs</i>), then go</p>",
+    ["see (the docs), then go"],
+    "see (\nthe docs\n), then go",
+  ],
+  ["<p>in pro<mark>duct</mark>ion</p>", ["in production"], "in pro\nduct\nion"],
+  [inCell("<i class=step>b</i><i class=step>c</i>"), ["a | b c | z"], "a\t\nb\nc\n\tz"],
   ["<dl><dt>a<dd>\n    b</dl>", ["a", "b"], "a\n    b"],
   ["<p>a<br><input type=checkbox>\nb</p>", ["a", "☐ b"], "a\nb"],
   ["<p><q>a</q></p><div class=log>b\nc</div>", ["a", "b", "c"], '"a"\n\nb\nc'],

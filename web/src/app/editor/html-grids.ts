@@ -1,6 +1,6 @@
 // Chromium leaves out a grid or flex element that holds the whole selection, and copies only its boxes.
 import { styleOf } from "./html-styles";
-import { mayBeLine, PlainCopy } from "./plain-copy";
+import { hasWords, mayBeLine, PlainCopy, wouldRunTogether } from "./plain-copy";
 
 /** The blank between two tokens belongs to one of them. */
 const BLANK_AT_BREAK = /\S \r?\n|\n \S/;
@@ -10,14 +10,34 @@ const BLANK_AT_BREAK = /\S \r?\n|\n \S/;
  * the tokens of a row too, so only what the boxes hold tells a column from a row.
  */
 export function areLinesOfCode(root: ParentNode, text: string): boolean {
-  const boxes = [...root.children].filter((it) => it.textContent !== "");
+  const boxes = boxesIn(root);
   if (boxes.length < 2 || !boxes.every(isCodeBox)) return false;
+  const seams = brokenSeams(boxes, text);
+  if (seams.length < boxes.length - 1) return false;
+  const halfOf = <Item>(all: Item[], test: (it: Item) => boolean) =>
+    2 * all.filter(test).length >= all.length;
+  const areWhole = halfOf(boxes, hasTokens) || halfOf(seams, (it) => wouldRunTogether(...it, true));
+  return halfOf(boxes, mayBeLine) || (areWhole && !BLANK_AT_BREAK.test(text));
+}
+
+/** Other boxes may be those of a column or of a row, and a blank does for both. */
+export function keepWordsApart(root: ParentNode, text: string): void {
+  for (const [left, right] of brokenSeams(boxesIn(root), text))
+    if (wouldRunTogether(left, right, isCodeBox(left))) left.after(" ");
+}
+
+function boxesIn(root: ParentNode): Element[] {
+  return [...root.children].filter((it) => it.textContent !== "");
+}
+
+/** The neighbours that the plain text has a line break between. */
+function brokenSeams(boxes: readonly Element[], text: string): [Element, Element][] {
   const plain = new PlainCopy(text);
-  const [, ...gaps] = boxes.map((box) => plain.pass(box.textContent));
-  if (!gaps.every((gap) => gap?.includes("\n"))) return false;
-  const halfAre = (test: (box: HTMLElement) => boolean) =>
-    2 * boxes.filter(test).length >= boxes.length;
-  return halfAre(mayBeLine) || (halfAre(hasTokens) && !BLANK_AT_BREAK.test(text));
+  return boxes.flatMap((box, i) => {
+    const [before, gap] = [boxes[i - 1], plain.pass(box.textContent)];
+    if (gap === undefined) plain.seek(box.textContent);
+    return before && gap?.includes("\n") ? [[before, box]] : [];
+  });
 }
 
 function isCodeBox(box: Element): box is HTMLElement {
@@ -28,5 +48,5 @@ function isCodeBox(box: Element): box is HTMLElement {
 }
 
 function hasTokens(box: HTMLElement): boolean {
-  return box.childElementCount > 0 || /\S\s+\S/.test(box.textContent);
+  return box.childElementCount > 0 || hasWords(box);
 }

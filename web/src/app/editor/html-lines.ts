@@ -1,6 +1,6 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
-import { areLinesOfCode } from "./html-grids";
+import { areLinesOfCode, keepWordsApart } from "./html-grids";
 import { isItemMark, itemOf, labelOf, looseBoxOf, numbersOf, markOf } from "./html-items";
 import { formulaText, type Script, scriptText } from "./html-scripts";
 import {
@@ -17,7 +17,7 @@ import {
 } from "./html-styles";
 import { columnSpanOf, columnsMergedBefore } from "./html-tables";
 import { Numbering } from "./numbering";
-import { mayBeLine, PlainCopy, shownSpaces } from "./plain-copy";
+import { isNamedBlock, mayBeLine, PlainCopy, shownSpaces, wouldRunTogether } from "./plain-copy";
 import {
   isList,
   type LineAttrs,
@@ -90,6 +90,8 @@ export function readHtml(html: string, text = ""): Pasted {
   );
   const plain = new PlainCopy(lacksStyles && !root.querySelector(OWN_LINE) ? text : "");
   const reader = new Reader(classStylesIn(root), plain);
+  const areLines = areLinesOfCode(root, text);
+  if (!areLines && !lacksStyles) keepWordsApart(root, text);
   reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
@@ -98,7 +100,7 @@ export function readHtml(html: string, text = ""): Pasted {
     margins: 0,
     keepSpaces: false,
     inCell: false,
-    parting: areLinesOfCode(root, text) ? "line" : undefined,
+    parting: areLines ? "line" : undefined,
   });
   reader.finish();
   return reader;
@@ -119,6 +121,8 @@ class Reader implements Pasted {
   private written = "";
   /** Whether an element that may be a line has begun or ended since the last word. */
   private atLineEdge = false;
+  /** The neighbours that the last word and the next are in, if they are in two. */
+  private seam: [Node, Node] | undefined;
   private hasBlocks = false;
   /** An item that has begun, and has no line yet. */
   private item: LineAttrs | undefined;
@@ -137,6 +141,7 @@ class Reader implements Pasted {
     const { parting } = context;
     let last: Node | undefined;
     let lastShown: Node | undefined;
+    let lastFilled: Node | undefined;
     for (const child of parent.childNodes) {
       const continuesText = last instanceof Text && child instanceof Text;
       if (parting && parting !== "boxes" && !continuesText && !isLaidOut(child)) continue;
@@ -146,6 +151,10 @@ class Reader implements Pasted {
         lastShown = child;
       }
       last = child;
+      if (!(child instanceof Comment) && child.textContent) {
+        if (lastFilled) this.seam = [lastFilled, child];
+        lastFilled = child;
+      }
       if (parting) this.written = "";
       if (child instanceof Text) this.text(inUnicode(child.data, context.font), context, true);
       else if (child instanceof HTMLElement) this.element(child, context);
@@ -231,7 +240,17 @@ class Reader implements Pasted {
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
     else if (BLOCKS.has(tag) || style.display === "block" || outer.parting === "line")
       this.block(element, context, outer);
+    else if (this.isBlockByClass(element, style, outer)) this.block(element, context, outer);
     else this.inline(element, context, outer);
+  }
+
+  private isBlockByClass(
+    element: HTMLElement,
+    style: CSSStyleDeclaration,
+    outer: Context,
+  ): boolean {
+    const isToldOtherwise = style.display !== "" || outer.keepSpaces || outer.parting;
+    return this.plain.isGiven && !isToldOtherwise && isNamedBlock(element);
   }
 
   private inline(element: HTMLElement, context: Context, outer: Context): void {
@@ -366,11 +385,18 @@ class Reader implements Pasted {
     return spaces;
   }
 
-  /** The plain text has breaks around each box of a row too, so the HTML must give a reason for them. */
-  private followBreaks(shown: string, { attrs, inCell }: Context): void {
+  /**
+   * The plain text has breaks around each box of a row too, so the HTML must give a reason for them.
+   * Without one, a blank at least keeps words apart.
+   */
+  private followBreaks(shown: string, context: Context): void {
+    if (this.content.length === 0 || !shown.includes("\n")) return;
+    const { attrs, inCell, marks } = context;
+    const isCode = attrs.line === "code" || schema.marks.code.isInSet(marks) !== undefined;
     const hasReason = this.atLineEdge || this.written.includes("\n");
-    if (inCell || this.content.length === 0 || !hasReason) return;
-    for (const blank of shown) if (blank === "\n") this.endLine(attrs);
+    if (hasReason && !inCell) {
+      for (const blank of shown) if (blank === "\n") this.endLine(attrs);
+    } else if (this.seam && wouldRunTogether(...this.seam, isCode)) this.gap(context);
   }
 
   /** A line break in the source is only its layout, so it never counts at an edge. */
@@ -389,6 +415,7 @@ class Reader implements Pasted {
     this.edgeSpace = false;
     this.written = "";
     this.atLineEdge = false;
+    this.seam = undefined;
     this.content.push(node);
   }
 }

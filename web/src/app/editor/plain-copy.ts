@@ -3,6 +3,11 @@ const MARGIN = "    ";
 /** How much the plain text may have in one place that the HTML does not show. */
 const MAX_SURPLUS = 500;
 const LINE_CLASS = /((^|[\s_-])line|Line)(\s|_|$)/;
+const BLOCK_CLASS = /(^|[\s:])(d-|is-|u-)?block(\s|$)/;
+const WORDS_MEET = /[\p{L}\p{N}]\n[\p{L}\p{N}]/u;
+const CLAUSES_MEET = /[\p{L}\p{N}]([,:;!?]\n\p{L}|\.\n\p{Lu})|\p{L}[,:;!?]\n\p{N}/u;
+/** What belongs to the word on its other side. */
+const SIGN_AT_SEAM = /[-_([{=]\n|\n([,:;!?)\]}]|\.(\s|$))/;
 
 /**
  * The plain text that was copied together with some HTML, read in step with it. Firefox copies nothing
@@ -14,6 +19,10 @@ export class PlainCopy {
 
   constructor(text: string) {
     this.text = text.replace(/\r\n?/g, "\n").replaceAll("\u00a0", " ");
+  }
+
+  get isGiven(): boolean {
+    return this.text !== "";
   }
 
   /** Moves past these words and returns the white space before them, if they come next. */
@@ -46,6 +55,28 @@ export function mayBeLine(element: HTMLElement): boolean {
   return (
     element.matches("pre > *, pre > code > *, [data-line]") || LINE_CLASS.test(element.className)
   );
+}
+
+/** By the utility classes of common style sheets. Outside `pre`, the plain text joins such spans. */
+export function isNamedBlock({ className }: HTMLElement): boolean {
+  return BLOCK_CLASS.test(className) && !className.includes("inline");
+}
+
+export function hasWords({ textContent }: Node): boolean {
+  return /\S\s+\S/.test(textContent ?? "");
+}
+
+/**
+ * Whether two boxes that the plain text parts would read as other words if they touched. Those that
+ * did touch in a row meet at a sign, as in `db-` and `prod`, or at a highlight.
+ */
+export function wouldRunTogether(left: Node, right: Node, isCode: boolean): boolean {
+  const [end, start] = [left.textContent?.slice(-3) ?? "", right.textContent?.slice(0, 2) ?? ""];
+  const isHighlight = [left, right].some(({ nodeName }) => nodeName === "MARK");
+  if (isHighlight || /\s$/.test(end) || /^\s/.test(start)) return false;
+  const seam = `${end}\n${start}`;
+  if (WORDS_MEET.test(seam) || (!isCode && CLAUSES_MEET.test(seam))) return true;
+  return hasWords(left) && hasWords(right) && !SIGN_AT_SEAM.test(seam);
 }
 
 /** The spaces at the end of some white space in the HTML, if the plain text shows them as they are. */
