@@ -7,7 +7,7 @@ import { ALICE, BOB, freeze, homeOf, saved, startConversation } from "../support
 import { mention } from "../support/mentions";
 import { Person } from "../support/person";
 import { PushService } from "../support/push-service";
-import { inspectWideAndNarrow, signedIn } from "../support/situations";
+import { answer503, inspectWideAndNarrow, signedIn } from "../support/situations";
 
 function shownIn(page: Page): Promise<string[]> {
   return page.evaluate(async (lock) => {
@@ -72,6 +72,16 @@ test("with the app closed, a mention from another domain is pushed, and shown on
   await deliver(second?.replace(alice.id, "alpha.test/another"));
   await expect.poll(() => shownIn(bob.page)).toHaveLength(2);
   expect((await shownIn(bob.page)).join()).not.toContain("pool");
+});
+
+test("a subscription that the server could not take is renewed", async () => {
+  const { bob } = await subscribedBob();
+  const recover = await answer503(bob.page, /\/v1\/push$/);
+  await bob.page.reload();
+  await bob.choose("Account and settings", "Notifications");
+  await bob.reads("They are on only while a tab is open.");
+  await recover();
+  await bob.reads("They are on.");
 });
 
 test("a hidden tab shows a notification, until it is read elsewhere or they are turned off", async () => {

@@ -1,4 +1,5 @@
 import type { Page } from "playwright-core";
+import { expect } from "vitest";
 import { type Options, Person } from "./person";
 
 /** Someone with a sign-in of their own, which a test may end. */
@@ -49,4 +50,21 @@ export async function inspectWideAndNarrow(person: Person, name: string): Promis
   await person.page.setViewportSize({ width: 375, height: 667 });
   await person.inspect(`${name}-phone`);
   await person.page.setViewportSize({ width: 1280, height: 800 });
+}
+
+/** Every node answers these calls with 503. Returns what ends that, once the page has met it. */
+export async function answer503(page: Page, url: RegExp): Promise<() => Promise<void>> {
+  let [isDown, failures] = [true, 0];
+  await page.route(url, (route) => {
+    if (!isDown) return route.continue();
+    failures++;
+    const headers = { "Access-Control-Allow-Origin": "*" };
+    return route.fulfill({ status: 503, headers, json: { message: "the shard is being split" } });
+  });
+  return async () => {
+    await expect.poll(() => failures).toBeGreaterThan(0);
+    // Past the calls that a page makes in any case, after a connection or a change.
+    await page.waitForTimeout(5000);
+    isDown = false;
+  };
 }

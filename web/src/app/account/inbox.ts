@@ -170,12 +170,14 @@ export class Inbox {
   }
 
   private async loadLatest(): Promise<void> {
-    const page = await this.api.inbox({ limit: PAGE_SIZE }).catch(() => undefined);
+    const page = await this.api.inbox({ limit: PAGE_SIZE }).catch(this.unlisted.retryIfPassing);
     if (page) this.latest = page.conversations;
   }
 
   private async loadUnread(): Promise<void> {
-    const page = await this.api.inbox({ unread: true, limit: MAX_UNREAD }).catch(() => undefined);
+    const page = await this.api
+      .inbox({ unread: true, limit: MAX_UNREAD })
+      .catch(this.unlisted.retryIfPassing);
     if (page) this.allUnread.value = page.conversations.map(({ id }) => id);
   }
 
@@ -203,6 +205,7 @@ export class Inbox {
       else this.allUnread.value = page.conversations.filter(isUnread).map(({ id }) => id);
     } catch (error) {
       this.error.value = describe(error);
+      this.throttle.retryIfPassing(error);
     }
   }
 }

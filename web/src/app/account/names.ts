@@ -23,8 +23,11 @@ export function nameOf(address: string): string | undefined {
   return address === profile.value?.address ? profile.value.name : shown.value?.[address];
 }
 
-export async function loadProfile(api: HttpApi): Promise<void> {
-  profile.value = await api.profile().catch(() => profile.value);
+export async function loadProfile(api: HttpApi, failed?: (error: unknown) => void): Promise<void> {
+  await api.profile().then(
+    (answer) => (profile.value = answer),
+    (error: unknown) => failed?.(error),
+  );
 }
 
 function remember(id: string, names: Names): void {

@@ -11,6 +11,7 @@ import {
 import { MentionWatch } from "../alerts/mention-watch";
 import { Notifications } from "../alerts/notifications";
 import { explainRefusal } from "../ui/explanations";
+import { Throttle } from "../ui/throttle";
 import { toast } from "../ui/toasts";
 import { forgetToken } from "./accounts";
 import { DeviceStore } from "./device-store";
@@ -44,6 +45,9 @@ export class Session {
   private readonly draining = new Map<Conversation, () => void>();
   private readonly leftEdits: LeftEdits;
   private readonly mentions: MentionWatch;
+  private readonly profileLoads: Throttle = new Throttle(0, () =>
+    loadProfile(this.api, this.profileLoads.retryIfPassing),
+  );
   private readonly closing = new AbortController();
 
   static async start(credentials: Credentials): Promise<Session> {
@@ -108,7 +112,7 @@ export class Session {
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
-    const reloadProfile = () => document.hidden || void loadProfile(this.api);
+    const reloadProfile = () => document.hidden || this.profileLoads.request();
     const timer = setInterval(reloadProfile, PROFILE_GAP_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     addEventListener("focus", reloadProfile, { signal });
@@ -169,6 +173,8 @@ export class Session {
     this.closing.abort();
     this.inbox.close();
     this.mentions.close();
+    this.notifications.close();
+    this.profileLoads.cancel();
     this.errands.close();
     this.held.close();
     this.refused.close();
@@ -206,7 +212,7 @@ export class Session {
     if (state === "unauthorized") forgetToken(this.credentials.token);
     if (state === "connected") {
       rememberNodes(this.client.nodes);
-      void loadProfile(this.api);
+      this.profileLoads.request();
       this.mentions.catchUp();
       this.errands.resume();
       this.notifications.renew();

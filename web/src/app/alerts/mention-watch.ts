@@ -59,7 +59,10 @@ export class MentionWatch {
       : ids.map(async (id) => [await this.api.attention(id)]);
     for (const answer of await Promise.allSettled<Promise<readonly Attention[]>>(answers)) {
       if (answer.status === "fulfilled") this.tell(answer.value);
-      else if (isPassing(answer.reason)) this.missedAny = true;
+      else {
+        this.missedAny ||= isPassing(answer.reason);
+        this.asking.retryIfPassing(answer.reason);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
-import type { Attention, HttpApi } from "../../client";
+import { type Attention, type HttpApi, HttpError } from "../../client";
 import { signal } from "@preact/signals";
 import { describe } from "../ui/explanations";
+import { Throttle } from "../ui/throttle";
 import { type Alert, claim, notify, shownBy } from "./alert";
 import { activeWorker } from "./worker";
 
@@ -11,6 +12,16 @@ export class Notifications {
   /** Why none will come once the last tab has closed. Empty if they will, undefined until known. */
   readonly pushProblem = signal<string | undefined>(undefined);
   private readonly key: string;
+  private readonly renewals = new Throttle(0, async () => {
+    if (!this.areOn) return;
+    try {
+      await this.subscribe();
+      this.pushProblem.value = "";
+    } catch (error) {
+      this.pushProblem.value = describe(error);
+      if (error instanceof HttpError) this.renewals.retryIfPassing(error);
+    }
+  });
 
   constructor(
     private readonly address: string,
@@ -40,11 +51,11 @@ export class Notifications {
 
   /** The browser's subscription, the sign-in or the server's key may be new since the last visit. */
   renew(): void {
-    if (!this.areOn || this.pushProblem.peek() === "") return;
-    this.subscribe().then(
-      () => (this.pushProblem.value = ""),
-      (error: unknown) => (this.pushProblem.value = describe(error)),
-    );
+    if (this.pushProblem.peek() !== "") this.renewals.request();
+  }
+
+  close(): void {
+    this.renewals.cancel();
   }
 
   async show(alert: Alert): Promise<void> {

@@ -3,6 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import { type Attributes, originOf } from "../../client";
 import { useSession } from "../account/session";
 import { hrefOf } from "../shell/route";
+import { Throttle } from "../ui/throttle";
 import { fullTime } from "../ui/times";
 
 /** Anyone can name an origin, so it is shown only if the reader's own copy has that history. */
@@ -13,12 +14,16 @@ export function OriginBanner({ attributes }: { attributes: Attributes }) {
   useEffect(() => {
     let isWanted = true;
     setFound(undefined);
-    if (origin)
-      api.findOrigin(origin).then(
-        (answer) => isWanted && setFound(answer),
-        () => undefined,
-      );
-    return () => void (isWanted = false);
+    if (!origin) return;
+    const throttle = new Throttle(0, async () => {
+      const answer = await api.findOrigin(origin).catch(throttle.retryIfPassing);
+      if (isWanted) setFound(answer);
+    });
+    throttle.request();
+    return () => {
+      isWanted = false;
+      throttle.cancel();
+    };
   }, [attributes.get("origin")]);
   if (!origin || !found) return null;
   return (

@@ -180,13 +180,18 @@ export function useChoices(session: Session, id: string): () => Choices {
   useEffect(() => {
     if (isListed) return;
     const throttle = new Throttle(ASK_AGAIN_MS, async () => {
-      asked.current = await session.api.attention(id).catch(() => asked.current);
+      const answer = await session.api.attention(id).catch(throttle.retryIfPassing);
+      if (answer) asked.current = answer;
     });
     throttle.request();
-    return session.watch(
+    const unsubscribe = session.watch(
       (changed) => changed === id,
       () => throttle.request(),
     );
+    return () => {
+      unsubscribe();
+      throttle.cancel();
+    };
   }, [isListed]);
   return () => session.inbox.entry(id) ?? asked.current;
 }
@@ -195,7 +200,9 @@ export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
   useEffect(() => {
     const { session } = stage;
     const throttle = new Throttle(PRIVATE_REPLIES_GAP_MS, async () => {
-      const page = await session.api.inbox({ parent: id, limit: Infinity }).catch(() => undefined);
+      const page = await session.api
+        .inbox({ parent: id, limit: Infinity })
+        .catch(throttle.retryIfPassing);
       if (!page || (page.conversations.length === 0 && stage.privateReplies.value.size === 0))
         return;
       stage.privateReplies.value = Map.groupBy(

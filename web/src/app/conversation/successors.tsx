@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { type Conversation, type HttpApi, originOf } from "../../client";
 import { useSession } from "../account/session";
 import { hrefOf } from "../shell/route";
+import { Throttle } from "../ui/throttle";
 
 const MOST_ASKED = 5;
 
@@ -34,21 +35,27 @@ export function useSuccessor(conversation: Conversation): Successor | undefined 
     const known = answers.get(conversation) ?? new Map<string, Promise<Successor | undefined>>();
     answers.set(conversation, known);
     const answerFor = (id: string) => {
-      const answer =
-        known.get(id) ?? ask(api, id, conversation.id).catch(() => void known.delete(id));
+      const answer = known.get(id) ?? ask(api, id, conversation.id);
       known.set(id, answer);
-      return answer;
+      return answer.catch((error: unknown) => {
+        known.delete(id);
+        throttle.retryIfPassing(error);
+        return undefined;
+      });
     };
-    const look = () => {
+    const throttle = new Throttle(0, async () => {
       const namesakes = inbox
         .titled(conversation.document?.attributes.get("title") ?? "")
         .filter((id) => id !== conversation.id);
-      void Promise.all(namesakes.slice(0, MOST_ASKED).map(answerFor)).then((all) =>
-        setFound(all.find(Boolean)),
-      );
+      const all = await Promise.all(namesakes.slice(0, MOST_ASKED).map(answerFor));
+      setFound(all.find(Boolean));
+    });
+    throttle.request();
+    const unsubscribe = inbox.loads.subscribe(() => throttle.request());
+    return () => {
+      unsubscribe();
+      throttle.cancel();
     };
-    look();
-    return inbox.loads.subscribe(look);
   }, [conversation, conversation.document]);
   return found;
 }

@@ -25,7 +25,8 @@ export function useCompletions(api: HttpApi | undefined, text: string): Completi
       if (!wanted) return;
       const answer = await api.people(text).catch(() => undefined);
       setFound((earlier) => (wanted ? answer : earlier));
-      if (answer?.partial && tries < MOST_TRIES) setTimeout(() => void ask(tries + 1), AGAIN_MS);
+      const mayFindMore = answer?.partial ?? true;
+      if (mayFindMore && tries < MOST_TRIES) setTimeout(() => void ask(tries + 1), AGAIN_MS);
     };
     setTimeout(() => void ask(1), PAUSE_MS);
     return () => void (wanted = false);

@@ -1,8 +1,16 @@
+import { isPassing } from "./explanations";
+
+const FIRST_PAUSE_MS = 500;
+const LONGEST_PAUSE_MS = 10_000;
+
 /** Runs a task at once when asked, but never twice at a time, and with a gap between runs. */
 export class Throttle {
   private busy = false;
   private again = false;
   private cancelled = false;
+  private failed = false;
+  private pauseMs = FIRST_PAUSE_MS;
+  private repeat: ReturnType<typeof setTimeout> | undefined;
 
   /** The task must handle its own errors. */
   constructor(
@@ -13,9 +21,16 @@ export class Throttle {
   request(): void {
     this.again = this.busy;
     if (this.busy || this.cancelled) return;
+    clearTimeout(this.repeat);
     this.busy = true;
+    this.failed = false;
     void this.task().finally(() => setTimeout(() => this.rested(), this.gapMs));
   }
+
+  /** For the task's failed calls. If the failure may pass, it runs again, ever more rarely. */
+  readonly retryIfPassing = (error: unknown): undefined => {
+    this.failed ||= isPassing(error);
+  };
 
   cancel(): void {
     this.cancelled = true;
@@ -23,6 +38,8 @@ export class Throttle {
 
   private rested(): void {
     this.busy = false;
+    if (this.failed) this.repeat = setTimeout(() => this.request(), this.pauseMs);
+    this.pauseMs = this.failed ? Math.min(2 * this.pauseMs, LONGEST_PAUSE_MS) : FIRST_PAUSE_MS;
     if (this.again) this.request();
   }
 }
