@@ -11,3 +11,5 @@ Held and refused text, names, participants, read marks and pictures asked again 
 **Tests.** The four in failed-loads.test.ts and one in notifications.test.ts, each seen to fail first. throttle.test.ts has the pauses. The finder's script is clients/page_misses_a_conversation_that_came_before_a_split.mjs. The count, the choices, the profile and the suggestions have no test of their own.
 
 **Cost.** A page that cannot reach its server repeats each failed load every 10 s.
+
+**Not explained.** With the fix, on four overloaded cores, the finder's script was wrong once: 20 s after its 24th split the page lacked the conversation and the reply, and showed no failure. So a load had not ended, or the change was not announced, or an answer lacked it. That run was not traced. A traced copy with shorter pauses then passed 30 splits and 66 answers of 503. Two other copies did not finish: one's call to split timed out, and one was stopped for time.
