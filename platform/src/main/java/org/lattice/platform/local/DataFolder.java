@@ -50,7 +50,11 @@ public final class DataFolder implements AutoCloseable {
     readers = new ThreadWorker(ThreadWorker.threads("reader", READERS, NORM_PRIORITY), loop);
     store = new RocksStore(folder.resolve("store"));
     store.setReaders(readers);
-    store.beforeOpening(require);
+    store.beforeOpening(
+        () -> {
+          require.run();
+          memory.tie();
+        });
     storage =
         new Storage(
             new FileDisk(folder.resolve("log"), require),

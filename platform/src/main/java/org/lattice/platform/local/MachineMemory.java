@@ -20,9 +20,11 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,7 @@ public final class MachineMemory implements AutoCloseable {
   private static final String TIE = "memory";
   private static final int BOOT_AT = 0;
   private static final int FOLDER_AT = 8;
+  private static final long NO_FOLDER = 0;
   private static final int HEADER_BYTES = 16;
   private static final int FILE_BYTES = HEADER_BYTES + Storage.MEMORY_BYTES;
 
@@ -55,6 +58,12 @@ public final class MachineMemory implements AutoCloseable {
 
   private final @Nullable FileChannel file;
   private final ByteBuffer bytes;
+
+  /** Until the folder has a new name, which a full or failed disk puts off. */
+  private @Nullable Untied untied;
+
+  /** {@code named} is told the folder's new identity. */
+  private record Untied(Path folder, LongConsumer named) {}
 
   private MachineMemory(@Nullable FileChannel file, ByteBuffer bytes) {
     this.file = file;
@@ -77,20 +86,23 @@ public final class MachineMemory implements AutoCloseable {
 
   private static MachineMemory of(Path folder, Path tmpfs, UnaryOperator<Path> finalPath) {
     try {
-      Path real = folder.toRealPath();
+      Path real = realPath(folder.toAbsolutePath());
       return open(finalPath.apply(real), real, tmpfs, bootSeconds());
     } catch (IOException e) {
       LOG.warn(
           "After a restart this node will wait for all its siblings, because it cannot use {}: {}",
           tmpfs,
           e.toString());
-      try {
-        disown(folder);
-      } catch (IOException _) {
-        // A folder that takes no writes makes no promises.
-      }
-      return ofProcess();
+      return ofProcess().untiedFrom(folder, _ -> {});
     }
+  }
+
+  /** Also of a folder that could not be made yet. */
+  private static Path realPath(Path path) throws IOException {
+    Path parent = path.getParent();
+    return parent == null || Files.exists(path)
+        ? path.toRealPath()
+        : realPath(parent).resolve(path.getFileName());
   }
 
   static MachineMemory ofProcess() {
@@ -111,38 +123,80 @@ public final class MachineMemory implements AutoCloseable {
     Path own = ownFolder(tmpfs);
     sweep(own);
     Path path = fileOf(folder, own);
-    Path link = own.resolve(path.getFileName() + LINK);
-    if (!Files.isSymbolicLink(link)) {
-      Files.createSymbolicLink(link, folder);
-    }
     FileChannel file = FileChannel.open(path, CREATE, READ, WRITE);
     try {
       // Containers can share a tmpfs, and each have a folder of its own at one path.
       if (file.tryLock() == null) {
         throw new IOException(path + " is in use by another process");
       }
-      return new MachineMemory(file, map(file, bootSeconds, nowAt));
+      ByteBuffer mapped = map(file);
+      var memory = new MachineMemory(file, mapped.slice(HEADER_BYTES, Storage.MEMORY_BYTES));
+      boolean fits =
+          Math.abs(mapped.getLong(BOOT_AT) - bootSeconds) <= MOST_STEP_SECONDS
+              && hasIdentity(nowAt, mapped.getLong(FOLDER_AT));
+      if (!fits) {
+        mapped.putLong(FOLDER_AT, NO_FOLDER).put(HEADER_BYTES, new byte[Storage.MEMORY_BYTES]);
+      }
+      mapped.putLong(BOOT_AT, bootSeconds);
+      return fits
+          ? memory
+          : memory.untiedFrom(
+              nowAt,
+              identity -> {
+                link(path, folder);
+                mapped.putLong(FOLDER_AT, identity);
+              });
     } catch (IOException e) {
       file.close();
       throw e;
     }
   }
 
-  private static ByteBuffer map(FileChannel file, long bootSeconds, Path folder)
-      throws IOException {
+  private synchronized MachineMemory untiedFrom(Path folder, LongConsumer named) {
+    untied = new Untied(folder, named);
+    try {
+      tie();
+    } catch (StorageException _) {
+      // Opening the store tries again.
+    }
+    return this;
+  }
+
+  /**
+   * Must succeed before the folder makes a promise. Afterwards no memory that an earlier process
+   * left fits the folder, wherever it is. Blocks, and any thread may call it.
+   */
+  synchronized void tie() {
+    if (untied == null) {
+      return;
+    }
+    Path tie = untied.folder().resolve(TIE);
+    try {
+      Files.deleteIfExists(tie); // It may be another user's.
+      Files.writeString(tie, UUID.randomUUID().toString());
+      untied.named().accept(identity(untied.folder()));
+      untied = null;
+    } catch (IOException e) {
+      throw FileDisk.failure("write", tie, e);
+    }
+  }
+
+  /** Not before the folder has been made, or the file would be swept away. */
+  private static void link(Path file, Path folder) {
+    try {
+      Files.createSymbolicLink(file.resolveSibling(file.getFileName() + LINK), folder);
+    } catch (IOException _) {
+      // It has one already, or else stays until the next boot.
+    }
+  }
+
+  private static ByteBuffer map(FileChannel file) throws IOException {
     // Written out, since a page that a full tmpfs cannot give would fault when it is first used.
     ByteBuffer zeros = ByteBuffer.allocate((int) Math.max(0, FILE_BYTES - file.size()));
     while (zeros.hasRemaining()) {
       file.write(zeros, file.size());
     }
-    ByteBuffer mapped = file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
-    if (Math.abs(mapped.getLong(BOOT_AT) - bootSeconds) > MOST_STEP_SECONDS
-        || mapped.getLong(FOLDER_AT) != identity(folder)) {
-      mapped.put(HEADER_BYTES, new byte[Storage.MEMORY_BYTES]);
-      disown(folder);
-    }
-    mapped.putLong(BOOT_AT, bootSeconds).putLong(FOLDER_AT, identity(folder));
-    return mapped.slice(HEADER_BYTES, Storage.MEMORY_BYTES);
+    return file.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
   }
 
   /** Anyone may write in the tmpfs, so the folder may be another user's. */
@@ -196,9 +250,12 @@ public final class MachineMemory implements AutoCloseable {
         .asLong();
   }
 
-  /** No memory that an earlier process left fits the folder any more, wherever it is. */
-  private static void disown(Path folder) throws IOException {
-    Files.writeString(folder.resolve(TIE), UUID.randomUUID().toString());
+  private static boolean hasIdentity(Path folder, long identity) {
+    try {
+      return identity(folder) == identity;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The present time less the time since the boot, so it moves when the clock is set. */

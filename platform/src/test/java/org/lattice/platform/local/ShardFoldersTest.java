@@ -55,4 +55,43 @@ class ShardFoldersTest {
       assertThat(folders.of(1).resolve("store")).isDirectory();
     }
   }
+
+  @Test
+  void aFolderThatIsMadeLateKeepsItsMemory(@TempDir Path root) throws IOException {
+    Path obstacle = Files.createFile(root.resolve(ShardFolders.NAME));
+    ShardFolders folders = new ShardFolders(root);
+    try (DataFolder data = folders.open(1, Runnable::run)) {
+      folders.open(2, Runnable::run).close(); // It sweeps the memory of missing folders away.
+      Files.delete(obstacle);
+      data.storage().store().open();
+      data.storage().memory().putLong(0, 7);
+    }
+
+    assertThat(memoryOf(folders)).isEqualTo(7);
+  }
+
+  @Test
+  void aFolderThatTakesNoNameOpensOnceItDoesAndThenKeepsItsMemory(@TempDir Path root)
+      throws IOException {
+    ShardFolders folders = new ShardFolders(root);
+    Path obstacle = Files.createDirectories(folders.of(1).resolve("memory/obstacle"));
+    try (DataFolder data = folders.open(1, Runnable::run)) {
+      assertThatThrownBy(data.storage().store()::open)
+          .isInstanceOfSatisfying(
+              StorageException.class,
+              e -> assertThat(e.kind()).isEqualTo(StorageException.Kind.UNAVAILABLE));
+
+      Files.delete(obstacle);
+      data.storage().store().open();
+      data.storage().memory().putLong(0, 7);
+    }
+
+    assertThat(memoryOf(folders)).isEqualTo(7);
+  }
+
+  private static long memoryOf(ShardFolders folders) throws IOException {
+    try (DataFolder data = folders.open(1, Runnable::run)) {
+      return data.storage().memory().getLong(0);
+    }
+  }
 }
