@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -41,7 +42,10 @@ public final class ReadAhead {
   /** Leaves threads for the reads that a keystroke waits for. */
   private static final int MOST_BULK_JOBS = 8;
 
-  /** If no read ends for so long, the loop reads for itself. If that hangs, siblings take over. */
+  /**
+   * If one read stays the oldest for so long, the loop reads for itself. If that hangs, siblings
+   * take over. Reads begin in order, so the time in the queue does not count.
+   */
   private static final long PATIENCE_NANOS = 10 * SECOND;
 
   private final ScopedLoop loop;
@@ -52,7 +56,7 @@ public final class ReadAhead {
   private final Queue<Runnable> bulk = new ArrayDeque<>();
   private final Set<String> announced = new LinkedHashSet<>();
   private final Batcher announcer;
-  private final Set<Runnable> submitted = new LinkedHashSet<>();
+  private final SequencedSet<Runnable> submitted = new LinkedHashSet<>();
   private final Alarm overdue;
   private Consumer<Set<String>> siblings = _ -> {};
   private int bulkJobs;
@@ -184,10 +188,11 @@ public final class ReadAhead {
   }
 
   private void end(Runnable rest) {
+    boolean oldest = !submitted.isEmpty() && submitted.getFirst().equals(rest);
     if (submitted.remove(rest)) {
       if (submitted.isEmpty()) {
         overdue.clear();
-      } else {
+      } else if (oldest) {
         overdue.after(PATIENCE_NANOS);
       }
       rest.run();

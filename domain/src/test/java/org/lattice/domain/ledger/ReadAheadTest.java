@@ -19,6 +19,7 @@ class ReadAheadTest {
   private static final Duration READ = Duration.ofSeconds(1);
 
   private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedStorage storage = new SimulatedStorage(scheduler);
   private final List<Haste> woken = new ArrayList<>();
 
   @Test
@@ -36,13 +37,29 @@ class ReadAheadTest {
     assertThat(woken).hasSize(101).containsOnlyOnce(Haste.LIVE);
   }
 
+  @Test
+  void aReadThatHangsIsGivenUpThoughOthersEnd() {
+    ReadAhead readAhead = onALargeStore();
+    storage.setReadTime(Duration.ofHours(1));
+    ask(readAhead, "a.test/hung", Haste.LIVE);
+    scheduler.runFor(READ);
+    storage.setReadTime(READ);
+
+    for (int n = 0; n < 5; n++) {
+      assertThat(woken).doesNotContain(Haste.LIVE).hasSize(n);
+      ask(readAhead, "a.test/n" + n, Haste.BULK);
+      scheduler.runFor(READ.multipliedBy(2));
+    }
+
+    assertThat(woken).containsOnlyOnce(Haste.LIVE);
+  }
+
   private void ask(ReadAhead readAhead, String id, Haste haste) {
     assertThat(readAhead.has(Need.row(id), haste, () -> woken.add(haste))).isFalse();
   }
 
   private ReadAhead onALargeStore() {
     SimulatedProcess process = scheduler.newProcess("node");
-    SimulatedStorage storage = new SimulatedStorage(scheduler);
     storage.outgrowMemory();
     storage.setReadTime(READ);
     DurableStore store = storage.mount(process).store();
