@@ -31,6 +31,9 @@ public final class Guest {
   /** Where the seats' {@link Siblings} find it. */
   public static final int ADDRESS = Scope.GUEST;
 
+  /** Begins the state of a guest that has not got past a failure of its storage. */
+  public static final String FAILED = "storage failed: ";
+
   private static final Logger LOG = LoggerFactory.getLogger(Guest.class);
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
@@ -56,6 +59,9 @@ public final class Guest {
   private @Nullable Trail trail;
   private String state = "opening";
 
+  /** The furthest that it has come before a failure. Starting over is no progress. */
+  private @Nullable Progress failed;
+
   /** Whose files the store consists of, once this process has copied one. */
   private int donor = ADDRESS;
 
@@ -76,12 +82,21 @@ public final class Guest {
   /** For good. {@code closed} runs on the loop, once the storage is no longer in use. */
   public void stop(Runnable closed) {
     state = "stopped";
+    failed = null;
     rebuild = null;
     trail = null;
     scope.stop(opening::close, closed);
   }
 
   public Progress progress() {
+    Progress now = progressOfThisTry();
+    if (now.ready()) {
+      failed = null;
+    }
+    return failed == null || now.copiedBytes() > failed.copiedBytes() ? now : failed;
+  }
+
+  private Progress progressOfThisTry() {
     if (rebuild != null) {
       return new Progress(rebuild.doneBytes(), rebuild.totalBytes(), 0, false, rebuild.describe());
     }
@@ -153,6 +168,7 @@ public final class Guest {
 
   private void copied() {
     donor = requireNonNull(rebuild).donor();
+    failed = null;
     open();
   }
 
@@ -166,11 +182,16 @@ public final class Guest {
 
   private void recover(StorageException cause) {
     String reason = String.valueOf(cause.getMessage());
+    if (failed == null) {
+      LOG.warn("This guest's storage has failed, and it will keep trying: {}", reason);
+    }
+    Progress furthest = progress();
+    failed = new Progress(furthest.copiedBytes(), furthest.totalBytes(), 0, false, FAILED + reason);
     Runnable next =
         cause.kind() == StorageException.Kind.UNAVAILABLE
             ? this::open
             : () -> copy(Need.obsolete(reason, 0, 0, 0));
-    Scope pause = startOver("storage failed: " + reason);
+    Scope pause = startOver(FAILED + reason);
     pause.schedule(PAUSE_NANOS, () -> pause.end(next));
   }
 }

@@ -71,6 +71,27 @@ class MoveTest {
   }
 
   @Test
+  void aGuestThatCannotWriteSaysSoAndStandsStillUntilItCan() {
+    mover.start(domain.emptyDisk());
+    domain.await("a slice", () -> mover.progress().copiedBytes() > 0);
+    mover.disk.setFull(true);
+    domain.runFor(3000);
+
+    Guest.Progress stuck = mover.progress();
+    assertThat(stuck.state()).startsWith("storage failed: ");
+    assertThat(stuck.copiedBytes()).isPositive();
+    for (int look = 0; look < 100; look++) {
+      domain.runFor(37);
+      assertThat(mover.progress().copiedBytes()).isEqualTo(stuck.copiedBytes());
+      assertThat(mover.progress().state()).startsWith("storage failed: ");
+    }
+
+    mover.disk.setFull(false);
+    mover.awaitReady();
+    assertThat(mover.progress().state()).isEqualTo("following");
+  }
+
+  @Test
   void aGuestThatIsNotExpectedGetsNothing() {
     mover.start(domain.emptyDisk());
     domain.expectGuest(false);

@@ -3,10 +3,13 @@ package org.lattice.domain.placing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.lattice.domain.proto.ShardProto.CopyReport.Role;
+import org.lattice.domain.proto.ShardProto.Move;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.shard.ShardMap.Shard;
 import org.lattice.domain.shard.SplitLimits;
+import org.lattice.replication.Guest;
 
 /** What keeps a shard from being split or moved, in words for operators. */
 public final class Obstacles {
@@ -30,9 +33,16 @@ public final class Obstacles {
         toSplit(nodes, shard)
             .ifPresent(why -> found.add("shard " + shard.number() + " needs a split, but " + why));
       }
+      Move move = shard.move();
+      if (move != null) {
+        String state = roll.copy(move.getTo(), shard.number(), Role.GUEST).getState();
+        if (state.startsWith(Guest.FAILED)) {
+          found.add("shard " + shard.number() + " cannot move to node " + move.getTo() + ", whose " + state);
+        }
+      }
       List<Integer> others =
           nodes.available().stream().filter(node -> !shard.nodes().contains(node)).toList();
-      if (shard.move() == null
+      if (move == null
           && shard.nodes().stream().anyMatch(nodes::isLeaving)
           && !others.isEmpty()
           && others.stream().noneMatch(node -> nodes.hasRoom(node, nodes.bytesToHold(shard)))) {
