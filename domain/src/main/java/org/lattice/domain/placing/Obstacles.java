@@ -37,7 +37,13 @@ public final class Obstacles {
       if (move != null) {
         String state = roll.copy(move.getTo(), shard.number(), Role.GUEST).getState();
         if (state.startsWith(Guest.FAILED)) {
-          found.add("shard " + shard.number() + " cannot move to node " + move.getTo() + ", whose " + state);
+          found.add(
+              "shard "
+                  + shard.number()
+                  + " cannot move to node "
+                  + move.getTo()
+                  + ", whose "
+                  + state);
         }
       }
       List<Integer> others =
