@@ -132,6 +132,31 @@ public final class Conversation extends Document implements Roster {
   }
 
   /**
+   * Whether one encoded copy takes at most about so many bytes now. If the {@link #bulk} does not
+   * settle that, it measures the messages that have changed, since a run has its attributes once.
+   * Any edit can split runs, so the answer says nothing about room to grow.
+   */
+  public boolean fitsIn(long bytes) {
+    if (bulk() <= bytes) {
+      return true;
+    }
+    // Measuring unpacks a message for a moment, which takes a few times its size.
+    if (footprint.bytes() > bytes) {
+      return false;
+    }
+    long left = bytes - (bulk() - totals.attributeWeight());
+    for (Message message : inOrder()) {
+      if (left < 0) {
+        break;
+      }
+      ItemTree items = message.items;
+      boolean measurable = items.size() <= bytes / Styles.STYLE_BYTES;
+      left -= measurable ? items.encodedAttributeBytes() : items.attributeWeight();
+    }
+    return left >= 0;
+  }
+
+  /**
    * From now on a delta or an entry that could take the {@link #bulk} past this throws {@link
    * NoRoomException}, and changes nothing.
    */

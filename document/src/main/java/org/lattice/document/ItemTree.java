@@ -35,6 +35,9 @@ final class ItemTree {
 
   private long stepsSinceCount;
 
+  /** The length of {@link #encodedRuns}, or -1 if the items have changed since it was asked for. */
+  private int runsBytes = -1;
+
   /** Who inserted last, and the largest stamp from before they began. */
   private int lastWriter = Integer.MIN_VALUE;
 
@@ -177,6 +180,14 @@ final class ItemTree {
 
   long attributeWeight() {
     return attributeWeight;
+  }
+
+  /** The most that attributes take in {@link #encodedRuns}. It leaves packed items packed. */
+  long encodedAttributeBytes() {
+    if (attributeWeight > 0 && runsBytes < 0) {
+      runsBytes = Math.clamp(ContentForm.runsBytes(this), 0, Integer.MAX_VALUE);
+    }
+    return attributeWeight == 0 ? 0 : Math.min(attributeWeight, runsBytes);
   }
 
   /** The most that the attributes of so many items can weigh. It unpacks nothing. */
@@ -342,6 +353,7 @@ final class ItemTree {
       top = root().writableBy(generation);
     }
     savedRuns = ByteString.EMPTY;
+    runsBytes = -1;
     stepsSinceCount += edit.steps().size();
     int at = 0;
     for (int i = 0; i < edit.steps().size(); i++) {

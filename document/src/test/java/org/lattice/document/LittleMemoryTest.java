@@ -97,6 +97,21 @@ final class LittleMemoryTest {
   }
 
   @Test
+  void aLongLinkFitsUntilDeletionsSplitItsRun() throws Exception {
+    Attributes link = Attributes.of("link", "q".repeat(2000));
+    var _ = host.submit(ALICE, Host.edit(new Step.Insert(0, "x".repeat(2000), link)));
+    assertThat(host.conversation.bulk()).isGreaterThan(1 << 20);
+    assertThat(host.conversation.fitsIn(1 << 20)).isTrue();
+    assertThat(Conversation.load(host.conversation.save()).fitsIn(1 << 20)).isTrue();
+
+    var _ = host.submit(ALICE, new Op.Edit(1, Collections.nCopies(999, new Step.Delete(1, 1))));
+
+    assertThat(host.conversation.content().size()).isGreaterThan(1 << 20);
+    assertThat(host.conversation.fitsIn(1 << 20)).isFalse();
+    assertThat(Conversation.load(host.conversation.save()).fitsIn(1 << 20)).isFalse();
+  }
+
+  @Test
   void typingInManyRunsAddsNoStyles() throws Exception {
     Host other = Host.withText("");
     int runs = 8;

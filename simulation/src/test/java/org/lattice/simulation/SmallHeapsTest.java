@@ -123,6 +123,32 @@ class SmallHeapsTest {
     federation.await("it is saved", () -> copy(leader, id).version() == 11);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aHostShowsAndTidiesWhatIsLargeOnlyByItsLongLinks(int format) {
+    AtomicBoolean shrunk = new AtomicBoolean();
+    Federation federation =
+        smallWhere(format, settings -> shrunk.get() && settings.domain().equals("a.test"));
+    SimulatedDomain host = federation.domain("a.test");
+    OpenConversation pad = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    Attributes link = Attributes.of("link", "q".repeat(2000));
+    var _ = pad.edit(editor -> editor.insert(User.FIRST_MESSAGE, 0, "x".repeat(3000), link));
+    federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
+    shrunk.set(true);
+    host.nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(10));
+
+    var _ = pad.edit(editor -> editor.delete(User.FIRST_MESSAGE, 0, 10).removeParticipant(BOB));
+    federation.await("it is saved", () -> pad.saveState() == SaveState.SAVED);
+
+    for (SimulatedNode node : host.nodes()) {
+      var read =
+          new Reads(node.domain(), ALICE).document(pad.id(), it -> it.text(User.FIRST_MESSAGE));
+      assertSucceeds(federation, read);
+      assertThat(read.join()).isEqualTo("x".repeat(2990) + ">");
+    }
+  }
+
   @Test
   void aFollowerKeepsAConversationThatItCannotShowAndSaysWhy() {
     Federation federation = smallWhere(settings -> settings.domain().equals("b.test"));

@@ -318,7 +318,7 @@ final class Intake implements Rounds.Source {
 
   private void loadAsEveryNodeMust(ConversationCopy copy) {
     long mostBulk = term.ledger().cache().commons().smallest().shownBulkBytes();
-    if (term.ledger().documents().of(copy).bulk() > mostBulk) {
+    if (!term.ledger().documents().of(copy).fitsIn(mostBulk)) {
       throw new NoRoomException(copy.id());
     }
   }

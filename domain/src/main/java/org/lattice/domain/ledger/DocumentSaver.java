@@ -104,7 +104,7 @@ final class DocumentSaver {
   }
 
   private boolean save(ConversationCopy copy, Conversation document, boolean busy) {
-    if (document.bulk() > mostBulk || unsavable.contains(copy.id())) {
+    if (!document.fitsIn(mostBulk) || unsavable.contains(copy.id())) {
       return true;
     }
     boolean heavy = document.weight() > Math.max(mostWaitingWeight, Loads.LARGE_BYTES);

@@ -174,15 +174,11 @@ public final class Documents {
    * @throws NoRoomException if this node has too little memory to show the conversation
    */
   public boolean advance(ConversationCopy copy) throws FailedCheck {
-    long mostBulk = cache.budget().shownBulkBytes();
     if (isNotWorthLoading(copy) || !canLoad(copy)) {
       throw new NoRoomException(copy.id());
     }
     Conversation document = of(copy);
-    if (document.bulk() > mostBulk) {
-      noteNoRoom(copy, document.version());
-      throw new NoRoomException(copy.id());
-    }
+    checkFits(copy, document);
     long start = document.version();
     if (start == copy.version) {
       return false;
@@ -198,7 +194,7 @@ public final class Documents {
       if (segment.end() > copy.checked && start < copy.verifiedAfter) {
         signatures.verify(segment);
       }
-      document.limitBulk(mostBulk);
+      document.limitBulk(cache.budget().shownBulkBytes());
       replay(copy, document, firstStep(document, segment));
     } catch (NoRoomException e) {
       noteNoRoom(copy, document.version() + 1);
@@ -216,7 +212,15 @@ public final class Documents {
     } finally {
       cache.weigh(copy);
     }
+    checkFits(copy, document); // A deletion can split runs.
     return document.version() < copy.version;
+  }
+
+  private void checkFits(ConversationCopy copy, Conversation document) {
+    if (!document.fitsIn(cache.budget().shownBulkBytes())) {
+      noteNoRoom(copy, document.version());
+      throw new NoRoomException(copy.id());
+    }
   }
 
   private static Segment firstStep(Conversation document, Segment segment) {

@@ -37,8 +37,8 @@ final class Playback {
     return document.weight();
   }
 
-  long bulk() {
-    return document.bulk();
+  boolean fitsIn(long bytes) {
+    return document.fitsIn(bytes);
   }
 
   FrozenConversation freeze() {

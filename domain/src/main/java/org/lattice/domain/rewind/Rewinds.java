@@ -172,7 +172,7 @@ public final class Rewinds {
               ConversationCopy copy = ledger.conversation(playback.conversation());
               if (copy.version() < target) {
                 result.completeExceptionally(HeldVersions.historyCut());
-              } else if (playback.bulk() > ledger.cache().budget().shownBulkBytes()) {
+              } else if (!playback.fitsIn(ledger.cache().budget().shownBulkBytes())) {
                 result.completeExceptionally(tooLarge(copy.id()));
               } else {
                 checkRoom(copy, playback.weight(), aside);
