@@ -12,3 +12,5 @@ A deadline from each read's submission lost: thousands may queue behind a slow d
 **Tests.** `ReadAheadTest`, seen to fail, and `one_hung_read_beside_others_is_never_given_up.py`.
 
 **Cost.** After a single read of over 10 s, the loop does the waiting reads itself, on a busy node as it did on an idle one.
+
+**An untraced failure.** With this fix and those of 113.3, 114.4 and 116.4, one of 40 random seeds failed. We had cut off the output that named it, so its cause is unknown. The 300 seeds from 52300100 passed on the same build.
