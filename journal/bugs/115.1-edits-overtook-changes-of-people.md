@@ -10,6 +10,6 @@
 
 **Tests.** Three of the testers' scripts, which they saw fail, and three cases in `HeldOrderTest`.
 
-**117.1.** The tester of order then found that a removal on an editor's own writer, as the web app makes it, was still overtaken: only first deltas counted as changes. Now any held delta does. Two more cases in `HeldOrderTest`, and its script, show that.
+[Group 117](117-after-the-fixes-of-order.md) has what this left or caused.
 
 **Cost.** After someone invites, removes or changes another in a conversation of another domain, their typing leaves a round trip later. At a host of an earlier release, so does a second editor's first keystroke.

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -220,6 +222,45 @@ class HeldOrderTest extends CallStory {
     federation.heal(A);
 
     federation.await("all are saved", ofSeconds(10), () -> alice.version() == 3 + 6 * 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovalStaysBetweenWhatWasTypedBeforeAndAfter(boolean newLeader) {
+    List<OpenConversation> editors = List.of(typist(), typist());
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(10));
+    for (int n = 0; n < 40; n++) {
+      User.type(editors.getFirst(), "k");
+      federation.runFor(ofMillis(50));
+    }
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(ANN)));
+    var _ = write(BOB, "removal").apply(PAD, removal);
+    federation.runFor(ofSeconds(1));
+    User.type(editors.getLast(), "s");
+    federation.runFor(ofSeconds(1));
+    if (newLeader) {
+      federation.domain(B).leader().kill();
+      federation.runFor(ofSeconds(10));
+    }
+    federation.heal(A);
+
+    // A new leader does not know which typing came first, and puts it all behind the removal.
+    assertThat(version(write(BOB, "removal").apply(PAD, removal))).isEqualTo(newLeader ? 4 : 44);
+    federation.await("all is saved", ofSeconds(10), () -> alice.version() == 45);
+  }
+
+  @Test
+  void refusedWritesDoNotWaitARoundTripEach() {
+    setRelay(200, 1);
+    var removal = new Change.Plain(List.of(new Op.RemoveParticipant(ALICE)));
+    for (int n = 0; n < 40; n++) {
+      var _ = write(BOB, "removal " + n).apply(PAD, removal);
+      federation.runFor(ofMillis(20));
+    }
+    var _ = post(BOB, "post", "Firing.");
+
+    federation.await("it is saved", ofSeconds(3), () -> alice.version() == 2);
   }
 
   /** An editor of Bob's whose first delta is saved. */

@@ -5,14 +5,15 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.SortedSetMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
@@ -27,13 +28,12 @@ import org.lattice.domain.ledger.Outbox;
  * <p>Their first deltas stand in a line. Each names the one before it, which the host then saves
  * first. If the host cannot do that, or the delta is large, it waits until it is first in line.
  *
- * <p>A change of other people decides who reads what follows, and whom its mentions call. So it is
- * awaited by later deltas too, and also if it is a later delta itself.
+ * <p>A change of people decides who reads, who may write, and whom a mention calls. So it keeps its
+ * place among all of the author's deltas, later ones of editors too. Everything waits only for what
+ * was held before it, so nothing waits in a circle.
  */
 final class Lines {
   private static final int WINDOW = 64;
-
-  private final ToLongFunction<WriterProgress> lastHeld;
 
   /** The writers whose first delta is unanswered, oldest first. */
   private final SortedSetMultimap<Line, WriterProgress> lines =
@@ -44,10 +44,15 @@ final class Lines {
   /** Those of them that others wait for. */
   private final SetMultimap<Line, WriterProgress> awaited = LinkedHashMultimap.create();
 
-  /** The unanswered changes of other people, oldest first. */
+  /** The unanswered changes of people, oldest first. */
   private final SetMultimap<Line, Change> changes = LinkedHashMultimap.create();
 
+  /** The writers with unanswered later deltas. */
+  private final SetMultimap<Line, WriterProgress> typists = LinkedHashMultimap.create();
+
+  /** Each first delta and each change takes the next. */
   private long tickets;
+
   private boolean hostKeepsOrder;
 
   private record Line(String conversation, String author) {
@@ -56,13 +61,15 @@ final class Lines {
     }
   }
 
-  /** What has a ticket waits only for what has a lower one, so nothing waits in a circle. */
   private record Change(WriterProgress writer, long number, long ticket) {}
 
   static final class Place {
     private final Deque<Change> changes = new ArrayDeque<>(0);
 
-    /** Its held deltas have been looked through for changes up to this number. */
+    /** The last ticket that was taken before its later deltas, by the last number of each run. */
+    private final TreeMap<Long, Long> heldAfter = new TreeMap<>();
+
+    /** Its deltas have their places up to this number. */
     private long seen = 1;
 
     /** Grows with each writer that lines up. 0 outside the line. */
@@ -72,18 +79,6 @@ final class Lines {
 
     /** What its first delta named when it was last sent. */
     private @Nullable WriterId follows;
-
-    /** Its deltas up to this number wait for no change. */
-    private long clear = 1;
-
-    /** Those up to this number wait for the changes up to {@link #awaitedTicket}. */
-    private long awaiting;
-
-    private long awaitedTicket;
-  }
-
-  Lines(ToLongFunction<WriterProgress> lastHeld) {
-    this.lastHeld = lastHeld;
   }
 
   void hostKeepsOrder(boolean keeps) {
@@ -98,16 +93,25 @@ final class Lines {
       writer.place.small = small;
       forget(writer, _ -> true);
       writer.place.seen = 1;
-      if (changesOthers(first)) {
+      if (changesPeople(first)) {
         add(new Change(writer, 1, writer.place.ticket));
       }
     }
   }
 
-  void held(WriterProgress writer, Outbox outbox) {
-    for (Delta delta : outbox.after(writer.key.writer(), writer.place.seen)) {
-      writer.place.seen = delta.number();
-      if (changesOthers(delta)) {
+  /** Gives places to the writer's later deltas, up to a number. */
+  void held(WriterProgress writer, Outbox outbox, long last) {
+    Place place = writer.place;
+    for (Delta delta : outbox.after(writer.key.writer(), place.seen)) {
+      // A departure waits for everything, so nothing may wait for it.
+      if (delta.number() > last || isDeparture(delta)) {
+        break;
+      }
+      place.heldAfter.remove(place.seen, tickets);
+      place.seen = delta.number();
+      place.heldAfter.put(place.seen, tickets);
+      typists.put(Line.of(writer), writer);
+      if (changesPeople(delta)) {
         add(new Change(writer, delta.number(), ++tickets));
       }
     }
@@ -118,10 +122,14 @@ final class Lines {
     change.writer.place.changes.add(change);
   }
 
-  /** Nobody waits any more for the writer's changes with these numbers. */
+  /** Nobody waits any more for the writer's later deltas and changes with these numbers. */
   void forget(WriterProgress writer, LongPredicate numbers) {
     writer.place.changes.removeIf(
         change -> numbers.test(change.number) && changes.remove(Line.of(writer), change));
+    if (writer.place.heldAfter.keySet().removeIf(numbers::test)
+        && writer.place.heldAfter.isEmpty()) {
+      typists.remove(Line.of(writer), writer);
+    }
   }
 
   /** Returns those whose first delta may have to be sent now, or sent again with another name. */
@@ -153,16 +161,8 @@ final class Lines {
   /** For a first delta that is about to leave: the writer that the host must save before it. */
   @Nullable WriterId name(WriterProgress writer) {
     SortedSet<WriterProgress> before = lines.get(Line.of(writer)).headSet(writer);
-    writer.place.follows = hostKeepsOrder && !before.isEmpty() ? before.last().key.writer() : null;
+    writer.place.follows = before.isEmpty() ? null : before.last().key.writer();
     return writer.place.follows;
-  }
-
-  /** Whether the other writer cannot be saved before the first delta of this one. */
-  boolean holdsUp(WriterProgress writer, WriterProgress other) {
-    return writer.place.ticket != 0
-        && (other.place.ticket > writer.place.ticket
-            || changes.get(Line.of(writer)).stream()
-                .anyMatch(change -> change.ticket > writer.place.ticket));
   }
 
   boolean waitsInLine(WriterProgress writer) {
@@ -174,40 +174,31 @@ final class Lines {
     return last != null && last.place.ticket < writer.place.ticket;
   }
 
-  /**
-   * A change that lines up meanwhile does not prolong the wait, or steady ones would never end it.
-   */
-  boolean waitsForChange(WriterProgress writer, long number) {
-    Place place = writer.place;
-    if (changes.isEmpty() || number <= writer.mostSent) {
+  /** Whether it follows an unanswered change, or is one and follows anything unanswered. */
+  boolean waitsForOthers(WriterProgress writer, Delta delta) {
+    boolean isChange = changesPeople(delta);
+    if ((changes.isEmpty() && !isChange) || delta.number() <= writer.mostSent) {
       return false;
     }
-    if (number == 1) {
-      return changesUpTo(writer, place.ticket).anyMatch(change -> change.number > 1);
+    Line line = Line.of(writer);
+    boolean first = delta.number() == 1;
+    var run = writer.place.heldAfter.ceilingEntry(delta.number());
+    long after = first ? writer.place.ticket - 1 : run == null ? tickets : run.getValue();
+    // The host keeps the order of first deltas.
+    Stream<WriterProgress> earlier =
+        changes.get(line).stream()
+            .takeWhile(change -> change.ticket <= after)
+            .filter(change -> !first || change.number > 1)
+            .map(Change::writer);
+    if (isChange) {
+      earlier =
+          Streams.concat(
+              earlier,
+              typists.get(line).stream()
+                  .filter(other -> other.place.heldAfter.firstEntry().getValue() <= after),
+              awaited.get(line).stream().takeWhile(other -> !first && other.place.ticket <= after));
     }
-    if (number <= place.clear) {
-      return false;
-    }
-    if (number > place.awaiting) {
-      place.awaiting = Math.max(number, lastHeld.applyAsLong(writer));
-      place.awaitedTicket = tickets;
-    }
-    for (Change own : place.changes) {
-      if (own.number >= number) {
-        return changesUpTo(writer, Math.min(own.ticket, place.awaitedTicket)).findAny().isPresent();
-      }
-    }
-    if (changesUpTo(writer, place.awaitedTicket).findAny().isPresent()) {
-      return true;
-    }
-    place.clear = place.awaiting;
-    return false;
-  }
-
-  private Stream<Change> changesUpTo(WriterProgress writer, long ticket) {
-    return changes.get(Line.of(writer)).stream()
-        .takeWhile(change -> change.ticket <= ticket)
-        .filter(change -> !change.writer.equals(writer));
+    return earlier.anyMatch(other -> !other.equals(writer));
   }
 
   /** How many of a line may be on their way. */
@@ -215,21 +206,23 @@ final class Lines {
     return hostKeepsOrder ? WINDOW : 1;
   }
 
-  /** The author's own role may fall, and what they wrote before that must not come after it. */
-  private static boolean changesOthers(Delta delta) {
-    boolean changes = false;
+  /** Departures have their own rule. */
+  static boolean changesPeople(Delta delta) {
     for (Op op : delta.ops()) {
-      String address =
-          switch (op) {
-            case Op.SetParticipant set -> set.address();
-            case Op.RemoveParticipant removal -> removal.address();
-            default -> null;
-          };
-      if (delta.writer().author().equals(address)) {
-        return false;
+      if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
+        return !isDeparture(delta);
       }
-      changes |= address != null;
     }
-    return changes;
+    return false;
+  }
+
+  static boolean isDeparture(Delta delta) {
+    String author = delta.writer().author();
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.RemoveParticipant removal && removal.address().equals(author)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

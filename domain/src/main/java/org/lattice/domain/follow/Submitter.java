@@ -1,5 +1,6 @@
 package org.lattice.domain.follow;
 
+import static org.lattice.domain.follow.Lines.isDeparture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
@@ -10,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
-import org.lattice.document.Op;
-import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -41,8 +40,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
  *
- * <p>{@link Lines} keeps the order of an author's writers. A departure, or a step down to reader,
- * waits for what its author's other writers hold, or the host would refuse that.
+ * <p>{@link Lines} keeps the order of an author's writers. A departure waits for what its author's
+ * other writers hold, or the host would refuse that.
  */
 public final class Submitter {
   private static final int LIVE_PACKET_BYTES = 12 << 10;
@@ -59,7 +58,7 @@ public final class Submitter {
   private final Signing signing;
   private final Link link;
   private final Map<WriterProgress.Key, WriterProgress> writers = new LinkedHashMap<>();
-  private final Lines lines = new Lines(writer -> outbox(writer).lastNumber(writer.key.writer()));
+  private final Lines lines = new Lines();
   private final LinkedHashSet<WriterProgress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<WriterProgress> backlog = new LinkedHashSet<>();
 
@@ -151,10 +150,27 @@ public final class Submitter {
     }
   }
 
+  /**
+   * A new leader finds an outbox, which has only the order of first deltas. It puts changes of
+   * people as early as they can be, so that what is written after a removal stays behind it.
+   */
+  public void found(ConversationCopy copy) {
+    Outbox outbox = copy.outbox();
+    List<WriterId> ids = List.copyOf(outbox.writers());
+    for (WriterId id : ids) {
+      WriterProgress writer = progress(copy.id(), id);
+      lineUp(writer, outbox.find(id, 1));
+      outbox.after(id, 1).stream()
+          .filter(Lines::changesPeople)
+          .forEach(change -> lines.held(writer, outbox, change.number()));
+    }
+    ids.forEach(id -> held(copy, id));
+  }
+
   public void held(ConversationCopy copy, WriterId id) {
     WriterProgress writer = progress(copy.id(), id);
     lineUp(writer, copy.outbox().find(id, 1));
-    lines.held(writer, copy.outbox());
+    lines.held(writer, copy.outbox(), Long.MAX_VALUE);
     long last = copy.outbox().lastNumber(id);
     if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
       // It overtook one that could not be hurried, and that had not reached the outbox yet.
@@ -345,56 +361,39 @@ public final class Submitter {
     if (lines.waitsInLine(writer)) {
       return true;
     }
-    if (lines.waitsForChange(writer, delta.number()) || waitsToStopWriting(writer, delta)) {
+    if (lines.waitsForOthers(writer, delta) || waitsToDepart(writer, delta)) {
       awaitingOthers.add(writer);
       return true;
     }
     return false;
   }
 
-  private boolean waitsToStopWriting(WriterProgress writer, Delta delta) {
-    if (!isDeparture(delta) && !isRetirement(delta)) {
+  private boolean waitsToDepart(WriterProgress writer, Delta delta) {
+    if (!isDeparture(delta)) {
       return false;
     }
     Outbox outbox = outbox(writer);
     for (WriterId id : outbox.writers()) {
       WriterProgress other = writers.get(new WriterProgress.Key(writer.key.conversation(), id));
-      // Nothing waits for a departure.
+      // Two departures do not wait for each other.
       if (id.author().equals(delta.writer().author())
           && !id.equals(delta.writer())
           && !isDeparture(outbox.after(id, 0).iterator().next())
-          && (other == null || !(hasHadItsTurn(other) || lines.holdsUp(writer, other)))) {
+          && (other == null || !hasHadItsTurn(other))) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean isRetirement(Delta delta) {
-    return delta.number() == 1
-        && delta.ops().stream()
-            .anyMatch(
-                op ->
-                    op instanceof Op.SetParticipant(String address, Role role)
-                        && role == Role.READER
-                        && address.equals(delta.writer().author()));
   }
 
   /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
-  private boolean hasHadItsTurn(WriterProgress writer) {
+  private boolean isUnheard(WriterProgress writer) {
     return writer.attempts > 0
-        && term.ledger().conversation(writer.key.conversation()).stop() != null
-        && writer.mostSent >= outbox(writer).lastNumber(writer.key.writer());
+        && term.ledger().conversation(writer.key.conversation()).stop() != null;
   }
 
-  private static boolean isDeparture(Delta delta) {
-    String author = delta.writer().author();
-    for (Op op : delta.ops()) {
-      if (op instanceof Op.RemoveParticipant removal && removal.address().equals(author)) {
-        return true;
-      }
-    }
-    return false;
+  private boolean hasHadItsTurn(WriterProgress writer) {
+    return isUnheard(writer) && writer.mostSent >= outbox(writer).lastNumber(writer.key.writer());
   }
 
   private void sendLive(WriterProgress writer, Delta delta) {
@@ -448,7 +447,7 @@ public final class Submitter {
           && !awaitingCredit.contains(writer)) {
         writer.attempts += writer.mostSent > 0 ? 1 : 0;
         startAgain(writer);
-        if (hasHadItsTurn(writer)) {
+        if (isUnheard(writer)) {
           lines.forget(writer, _ -> true);
           sendFromFirst(lines.pass(writer));
           wakeOthers(writer.key.conversation());

@@ -1,5 +1,6 @@
 package org.lattice.domain.host;
 
+import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -100,7 +101,9 @@ final class Intake implements Rounds.Source {
               queue -> pasteTurns.getOrDefault(queue.writer.author(), 0L))
           .thenComparingLong(queue -> queue.progressNanos);
 
-  /** The queues that wait for another writer's first delta to be saved, by that writer. */
+  /**
+   * The queues that wait for another writer's first delta to be saved or refused, by that writer.
+   */
   private final Map<Key, WriterQueue> behind = new HashMap<>();
 
   /** The conversations with deltas in the round that is being made. */
@@ -216,7 +219,7 @@ final class Intake implements Rounds.Source {
     return offer(copy, delta, null, false, null);
   }
 
-  /** A first delta waits until that of the writer that it {@code follows} is saved. */
+  /** A first delta waits until that of the writer that it {@code follows} is answered. */
   @Nullable WriterQueue offer(
       ConversationCopy copy,
       Delta delta,
@@ -241,13 +244,20 @@ final class Intake implements Rounds.Source {
     queue.proposed = Math.max(queue.proposed, saved);
     queue.received = Math.max(queue.received, saved);
     long number = delta.number();
+    boolean early =
+        number == 1
+            && follows != null
+            && queue.received == 0
+            && document.lastNumber(follows) == 0
+            && term.ledger().refusals().of(copy, follows) == null;
     if (number > queue.received
         && number <= queue.proposed + MOST_AHEAD
         && !queue.waiting.containsKey(number)
         && hasRoom(queue, number)) {
       long bulk = headroom.needed(document, delta);
       if (!headroom.reserve(document, bulk)) {
-        if (number == saved + 1) {
+        // A refusal out of turn would let the next one pass those before it.
+        if (number == saved + 1 && !early) {
           headroom.refuse(copy, delta);
           if (proof == null) {
             keep(copy, delta);
@@ -271,8 +281,8 @@ final class Intake implements Rounds.Source {
     queue.federated = copy.members().count() > 1;
     if (number == 1) {
       stopFollowing(queue);
-      if (follows != null && queue.received == 0 && document.lastNumber(follows) == 0) {
-        queue.follows = new Key(copy.id(), follows);
+      if (early) {
+        queue.follows = new Key(copy.id(), requireNonNull(follows));
         behind.put(queue.follows, queue);
       }
     }
@@ -285,12 +295,16 @@ final class Intake implements Rounds.Source {
   void appended(ConversationCopy copy, Segment segment) {
     if (!behind.isEmpty() && copy.hosted()) {
       for (Entry entry : segment.entries()) {
-        WriterQueue queue = behind.get(new Key(copy.id(), entry.delta().writer()));
-        if (queue != null) {
-          stopFollowing(queue);
-          lineUp(queue);
-        }
+        answered(copy, entry.delta().writer());
       }
+    }
+  }
+
+  private void answered(ConversationCopy copy, WriterId writer) {
+    WriterQueue next = behind.get(new Key(copy.id(), writer));
+    if (next != null) {
+      stopFollowing(next);
+      lineUp(next);
     }
   }
 
@@ -336,6 +350,7 @@ final class Intake implements Rounds.Source {
 
   /** The writer's later deltas will never be applied. */
   void refused(ConversationCopy copy, WriterId writer) {
+    answered(copy, writer);
     Sender sender = senders.get(Names.domainOf(writer.author()));
     WriterQueue queue = sender == null ? null : sender.queues.remove(new Key(copy.id(), writer));
     if (queue == null) {

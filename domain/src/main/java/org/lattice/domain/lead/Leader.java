@@ -130,7 +130,7 @@ public final class Leader implements Ledger.Listener {
     lease.keepRenewing();
     rootConflicts.start();
     for (ConversationCopy copy : ledger.copiesWithOutbox()) {
-      copy.outbox().writers().forEach(writer -> held(copy, writer));
+      home().host(copy.host()).submitter().found(copy);
     }
     for (String id : Stored.names(ledger.store(), Keys.LACKING.of())) {
       ConversationCopy copy = ledger.conversation(id);
