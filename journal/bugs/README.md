@@ -547,6 +547,13 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 112.2, 112.4, 115.1 to 115.3, 116.1 | [An edit overtook its author's removal or invitation](115.1-edits-overtook-changes-of-people.md) |
 | 115.4 | [The Java client's invitation outlived a refused creation](115.4-invitation-outlived-a-refused-creation.md) |
 | 116.2, 116.3, 115.5 | [Held writes froze a domain, swapped, or were refused](116.2-lines-in-a-stopped-copy.md) |
+| 113.2 | [A leader with one hung read kept the lead](113.2-one-hung-read.md) |
+| 113.3 | [A node that booted on a full disk never kept a voucher](113.3-no-voucher-after-a-full-disk.md) |
+| 114.4 | [The upgrade locked a conversation that 0.4.0 served on a small node](114.4-long-links-on-a-small-node.md) |
+| 115.6 | [after a split, an idle page lacked a new conversation or a private reply](115.6-page-never-repeats-a-failed-load.md) |
+| 115.7 | [Firefox glued commands that a class such as `block` puts on lines](115.7-firefox-glues-lines-of-a-block-class.md) |
+| 116.4 | [A copy that could not be written was retried in silence](116.4-a-copy-that-cannot-be-written.md) |
+| 117.1 to 117.6 | [What the fixes of order left or caused](117-after-the-fixes-of-order.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
 | 99.3 | [After a second restore, a block let in invitations from the outage](99.3-second-restore-let-invitations-in.md) |
 | 99.4, 99.5 | [A search for people missed names without saying so](99.4-searches-missed-late-names.md) |
