@@ -133,12 +133,12 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
     return copy.hosted() || (hosts.isSteadySince(copy.host(), sinceNanos) && glances.isAsked(copy));
   }
 
-  /** Whether the copy may lack what this domain had before it was restored. */
+  /** Whether the copy may lack what this domain had before a restore or an override. */
   public boolean mayHaveLost(ConversationCopy copy) {
     return ledger.cache().restores().any()
         && (copy.hosted()
             ? ledger.isRecovering(copy)
-            : copy.stop() != null || !hosts.wasEverSteady(copy.host()));
+            : copy.stop() != null || !hosts.wasSteadyIn(copy.host(), era.getAsInt()));
   }
 
   /** As {@link #mayHaveLost}, but a catch-up before this node started counts too. */
@@ -307,7 +307,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   @Override
   public void applied(Command command) {
     if (command.getRaisedFormat() != 0) {
-      leadership.health().getConfirmedList().forEach(this::noteCatchUp);
+      hosts.everSteady().forEach(this::noteCatchUp);
     }
     Invitations.forEachArrived(command, (_, conversation) -> waits.wake(conversation));
   }

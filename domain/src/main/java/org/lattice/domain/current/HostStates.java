@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -91,12 +92,12 @@ final class HostStates {
     return steady != null && steady - nanos <= 0 && !isInDoubt(host);
   }
 
-  /** Whether nothing of the host's was missing at some time since this node started. */
-  boolean wasEverSteady(String host) {
-    return steadyEras.containsKey(host);
+  /** The hosts of which nothing was missing at some time since this node started. */
+  List<String> everSteady() {
+    return steadyEras.keySet().stream().sorted().toList();
   }
 
-  /** The same, in this era. An override may lose what had arrived, while the node runs on. */
+  /** Whether it was in this era. An override may lose what had arrived, while the node runs on. */
   boolean wasSteadyIn(String host, int era) {
     return Objects.equals(steadyEras.get(host), era);
   }

@@ -3,7 +3,9 @@ package org.lattice.domain.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
@@ -12,6 +14,7 @@ import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Roster;
 import org.lattice.document.Standing;
+import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
 
 /**
@@ -44,16 +47,18 @@ public final class Departures {
   }
 
   /**
-   * Those who could take over from an owner: the highest role first, and in it the creator.
-   * Accounts that this domain has disabled come last.
+   * Those who could take over from an owner: the highest role first, and in it the creator. Held
+   * changes of role count. Accounts that this domain has disabled come last.
    */
   public static Stream<String> heirs(Ledger ledger, Roster roster, String owner) {
     ConversationCopy copy = ledger.conversation(roster.id());
     String creator = deltaAt(ledger, copy, 1).writer().author();
+    Map<String, Role> coming = rolesOnceSaved(copy.outbox(), roster);
     return roster.participants().keySet().stream()
         .filter(other -> !other.equals(owner) && !roster.absent().containsKey(other))
         .sorted(
             Comparator.comparing((String other) -> !isDisabled(ledger, copy, other))
+                .thenComparing(other -> coming.getOrDefault(other, Role.READER))
                 .thenComparing(other -> requireNonNull(roster.role(other)))
                 .thenComparing(creator::equals)
                 .reversed())
@@ -63,15 +68,33 @@ public final class Departures {
                     .noneMatch(author -> mayRemove(roster, author, other)));
   }
 
+  private static Map<String, Role> rolesOnceSaved(Outbox outbox, Roster roster) {
+    Map<String, Role> roles = new HashMap<>(roster.participants());
+    for (WriterId writer : outbox.writers()) {
+      for (Delta held : outbox.after(writer, 0)) {
+        for (Op op : held.ops()) {
+          Role actor = roles.get(writer.author());
+          if (op instanceof Op.SetParticipant(String address, Role role)
+              && mayManage(actor, roles.get(address))
+              && mayManage(actor, role)) {
+            roles.put(address, role);
+          }
+        }
+      }
+    }
+    return roles;
+  }
+
   private static boolean isDisabled(Ledger ledger, ConversationCopy copy, String address) {
     return copy.isLocal(address) && ledger.invitations().standing(address) == Standing.DISABLED;
   }
 
   private static boolean mayRemove(Roster roster, String author, String other) {
-    Role role = roster.role(author);
-    return author.equals(other)
-        || role == Role.OWNER
-        || (role == Role.EDITOR && roster.role(other) != Role.OWNER);
+    return author.equals(other) || mayManage(roster.role(author), roster.role(other));
+  }
+
+  public static boolean mayManage(@Nullable Role actor, @Nullable Role role) {
+    return actor == Role.OWNER || (actor == Role.EDITOR && role != Role.OWNER);
   }
 
   public static Delta deltaAt(Ledger ledger, ConversationCopy copy, long version) {

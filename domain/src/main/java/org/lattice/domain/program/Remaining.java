@@ -14,6 +14,7 @@ import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.host.Lowerings;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.ledger.Ledger;
 
 /** A conversation's people, less the access that this domain knows to be ending. */
@@ -70,15 +71,11 @@ final class Remaining {
       String author,
       String address,
       @Nullable Role role) {
-    if (mayLower(document.role(author), document.role(address))
-        || mayLower(roles.get(author), roles.get(address))) {
+    if (Departures.mayManage(document.role(author), document.role(address))
+        || Departures.mayManage(roles.get(author), roles.get(address))) {
       lower(address, role);
       roles.compute(address, (_, _) -> role);
     }
-  }
-
-  private static boolean mayLower(@Nullable Role actor, @Nullable Role role) {
-    return actor == Role.OWNER || (actor == Role.EDITOR && role != Role.OWNER);
   }
 
   private void lower(String address, @Nullable Role role) {

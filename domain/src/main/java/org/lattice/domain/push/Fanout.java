@@ -2,6 +2,7 @@ package org.lattice.domain.push;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.lattice.document.Mentions;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Mention;
 import org.lattice.domain.inbox.ReadMarks;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
@@ -31,6 +33,10 @@ final class Fanout {
   private final PushDue due;
   private final long nowMillis;
   private final ArrayDeque<Future<?>> underWay = new ArrayDeque<>();
+
+  /** Those who stay only if the host refuses a departure that is held. */
+  private final List<String> undecided = new ArrayList<>();
+
   private @Nullable Iterator<String> addresses;
   private boolean checking = true;
 
@@ -71,12 +77,26 @@ final class Fanout {
     checking = false;
   }
 
-  /** Whether all that its steps have sent is delivered, or given up. */
-  boolean isSettled() {
+  /** Whether the host has answered for those who were passed over. */
+  boolean mayResume() {
+    String id = due.getConversation();
+    return !undecided.isEmpty()
+        && ledger.holds(id)
+        && undecided.stream().noneMatch(one -> Access.isLeaving(ledger.conversation(id), one));
+  }
+
+  /** Makes its next steps those for whoever was passed over. */
+  void resume() {
+    addresses = List.copyOf(undecided).iterator();
+    undecided.clear();
+  }
+
+  /** Whether all that it has to send is delivered, or given up. */
+  boolean isSettled(long millis) {
     while (!underWay.isEmpty() && underWay.getFirst().isDone()) {
       var _ = underWay.removeFirst();
     }
-    return underWay.isEmpty();
+    return underWay.isEmpty() && (undecided.isEmpty() || !isNews(millis));
   }
 
   /** A later mention has a row of its own, but is not told to its author. */
@@ -95,14 +115,24 @@ final class Fanout {
   private boolean isWanted() {
     // A beginning that is yet to come was dated by a wrong clock.
     long began = ledger.invitations().beganMillis();
-    return due.getTimeMs() > nowMillis - NEWS.toMillis()
+    return isNews(nowMillis)
         && !(ledger.cache().restores().any() && due.getTimeMs() < began && began <= nowMillis)
         && (isOfEveryone() || !devicesOf(due.getWhom()).isEmpty());
   }
 
+  private boolean isNews(long millis) {
+    return due.getTimeMs() > millis - NEWS.toMillis();
+  }
+
   private void tell(String address, ConversationCopy copy, Conversation document, PushKey key) {
     List<Subscription> devices = devicesOf(address);
-    if (devices.isEmpty() || !ledger.access().admits(copy, document, address)) {
+    if (devices.isEmpty()) {
+      return;
+    }
+    if (!ledger.access().admits(copy, document, address)) {
+      if (Access.isLeaving(copy, address) && !ledger.access().isBarred(copy, address)) {
+        undecided.add(address);
+      }
       return;
     }
     long read = ReadMarks.version(ledger, address, copy);

@@ -122,9 +122,9 @@ public final class Pusher implements Ledger.Listener {
     rows.forEach(
         (key, row) -> {
           Fanout fanout = sent.get(key);
-          if (fanout == null) {
+          if (fanout == null || fanout.mayResume()) {
             start(key, Stored.parse(PushDue.parser(), row));
-          } else if (fanout.isSettled()) {
+          } else if (fanout.isSettled(loop.wallMillis())) {
             settled.add(Stored.delete(key.toByteArray()));
           }
         });
@@ -138,12 +138,20 @@ public final class Pusher implements Ledger.Listener {
     if (!stepping.add(subject)) {
       return;
     }
-    Fanout fanout =
-        new Fanout(
-            ledger, push -> pushes.send(push, () -> isStillDue(push)), due, loop.wallMillis());
+    Fanout fanout = resumedOrNew(key, due);
     background.add(
         () -> (leading && step(fanout)) || end(subject, key, fanout),
         () -> end(subject, key, fanout));
+  }
+
+  private Fanout resumedOrNew(ByteString key, PushDue due) {
+    Fanout earlier = sent.remove(key);
+    if (earlier != null) {
+      earlier.resume();
+      return earlier;
+    }
+    return new Fanout(
+        ledger, push -> pushes.send(push, () -> isStillDue(push)), due, loop.wallMillis());
   }
 
   /** From any thread. It reads the latest commit, since this node may have been paused. */
