@@ -30,14 +30,23 @@ function boxesIn(root: ParentNode): Element[] {
   return [...root.children].filter((it) => it.textContent !== "");
 }
 
-/** The neighbours that the plain text has a line break between. */
+/** The neighbours that the plain text has a line break between, which no `br` accounts for. */
 function brokenSeams(boxes: readonly Element[], text: string): [Element, Element][] {
   const plain = new PlainCopy(text);
   return boxes.flatMap((box, i) => {
     const [before, gap] = [boxes[i - 1], plain.pass(box.textContent)];
     if (gap === undefined) plain.seek(box.textContent);
-    return before && gap?.includes("\n") ? [[before, box]] : [];
+    const breaks = gap?.match(/\n/g)?.length ?? 0;
+    return before && breaks > breaksBefore(box) ? [[before, box]] : [];
   });
+}
+
+/** How many `br` come between the text of a box and the box before it. */
+function breaksBefore(box: Element): number {
+  let count = box.firstChild instanceof HTMLBRElement ? 1 : 0;
+  for (let it = box.previousElementSibling; it?.textContent === ""; it = it.previousElementSibling)
+    count += it.matches("br") ? 1 : it.querySelectorAll("br").length;
+  return count;
 }
 
 function isCodeBox(box: Element): box is HTMLElement {

@@ -379,7 +379,7 @@ class Reader implements Pasted {
     if (shown === undefined) this.plain.seek(words);
     if (shown === undefined || (startsNode && context.parting)) return "";
     this.followBreaks(shown, context);
-    if (written === " " && shown === " ") return "";
+    if (written === " " && (shown === " " || this.content.length > 0)) return "";
     const spaces = shownSpaces(written, shown, context.margins);
     if (spaces && spaces === shown) this.space = undefined;
     return spaces;

@@ -106,6 +106,7 @@ function crossesBracket(before: string, text: string): boolean {
 /** These scripts have no space before a word, or before its ending. */
 const UNSPACED = String.raw`[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Hang}\p{scx=Thai}]`;
 const SPACED_LETTER = new RegExp(String.raw`^(?!${UNSPACED})[\p{L}\p{N}_]`, "u");
+const SPACED_LETTER_OR_SLASH = new RegExp(`^/|${SPACED_LETTER.source}`, "u");
 const BOLD = new RegExp(
   String.raw`(?:(?<![\p{L}\p{M}\p{N}_*/])|(?<=${UNSPACED}))(\*\*)([^*\s](?:[^*]*[^*\s])?)\*\*$`,
   "u",
@@ -115,15 +116,21 @@ const BOLD = new RegExp(
 const ITALIC =
   /(?<=(?:^|\s|[^\p{ASCII}\p{L}\p{M}\p{N}])(?:[([]|~~)*)(\*)([^*\s:=|\\_-](?:[^*]*[^*\s=|\\_-])?)\*$/u;
 
-/** The keys that make code of it, as in `*a*b` and `*args,**kw`. */
+/** The keys that make code of it, as in `*a*b`, `*args,**kw` and a folder's glob. */
 function wrongBefore(opening: string, text: string): RegExp | undefined {
   if (opening === "_") return /^[\p{L}\p{N}_]/u;
   if (opening.startsWith("*") && text.endsWith(",")) return /^[\w*]/;
+  if (opening === "*" && /^[a-z]\S*$/i.test(text)) return SPACED_LETTER_OR_SLASH;
   return opening === "*" ? SPACED_LETTER : undefined;
 }
 
 /** The two keys that do so, as in `*2024*.log`: a file's ending, or the rest of a path. */
-const GLOB_ENDING = /^(\.[a-z\d]|\/[a-z])/i;
+const GLOB_ENDING = /^(\.[a-z\d*?[{]|\/[a-z*?[{])/i;
+
+/** Whether an asterisk here may begin the end of bold text, as in `**see *this*.**`. */
+function mayEndBold(state: EditorState, key: string): boolean {
+  return key === "*" && BOLD.test(`${textBefore(state, state.selection.head)}**`);
+}
 
 /** The pattern's groups are the opening delimiter and the text. Only delimiters are deleted. */
 function styleRule(pattern: RegExp, style: TextStyle): InputRule {
@@ -277,10 +284,11 @@ export function markdownTyping(undo: () => void): Plugin[] {
         const applied = view.composing ? undefined : lastRule.getState(view.state);
         const wrong = applied?.getMeta(WRONG_BEFORE) as RegExp | undefined;
         const sign = lastSign.getState(view.state)?.getMeta(GLOB_SIGN) as string | undefined;
+        const isGlob = sign && GLOB_ENDING.test(sign + text) && !mayEndBold(view.state, text);
         if (wrong?.test(text)) {
           undo();
           view.dispatch(view.state.tr.insertText(text).scrollIntoView());
-        } else if (!view.composing && sign && GLOB_ENDING.test(sign + text)) {
+        } else if (!view.composing && isGlob) {
           undo();
           undo();
           view.dispatch(view.state.tr.insertText(sign + text).scrollIntoView());

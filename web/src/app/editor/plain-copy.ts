@@ -6,6 +6,9 @@ const LINE_CLASS = /((^|[\s_-])line|Line)(\s|_|$)/;
 const BLOCK_CLASS = /(^|[\s:])(d-|is-|u-)?block(\s|$)/;
 const WORDS_MEET = /[\p{L}\p{N}]\n[\p{L}\p{N}]/u;
 const CLAUSES_MEET = /[\p{L}\p{N}]([,:;!?]\n\p{L}|\.\n\p{Lu})|\p{L}[,:;!?]\n\p{N}/u;
+/** These scripts have no blanks between words. */
+const UNSPACED = String.raw`[\p{scx=Han}\p{scx=Hira}\p{scx=Kana}\p{scx=Thai}]`;
+const UNSPACED_MEET = new RegExp(`${UNSPACED}\n${UNSPACED}`, "u");
 /** What belongs to the word on its other side. */
 const SIGN_AT_SEAM = /[-_([{=]\n|\n([,:;!?)\]}]|\.(\s|$))/;
 
@@ -68,13 +71,14 @@ export function hasWords({ textContent }: Node): boolean {
 
 /**
  * Whether two boxes that the plain text parts would read as other words if they touched. Those that
- * did touch in a row meet at a sign, as in `db-` and `prod`, or at a highlight.
+ * did touch in a row meet at a sign, as in `db-` and `prod`, a highlight or a raised or lowered part.
  */
 export function wouldRunTogether(left: Node, right: Node, isCode: boolean): boolean {
   const [end, start] = [left.textContent?.slice(-3) ?? "", right.textContent?.slice(0, 2) ?? ""];
-  const isHighlight = [left, right].some(({ nodeName }) => nodeName === "MARK");
-  if (isHighlight || /\s$/.test(end) || /^\s/.test(start)) return false;
+  const isPart = [left, right].some(({ nodeName }) => /^(MARK|SUB|SUP)$/.test(nodeName));
+  if (isPart || /\s$/.test(end) || /^\s/.test(start)) return false;
   const seam = `${end}\n${start}`;
+  if (!isCode && UNSPACED_MEET.test(seam)) return false;
   if (WORDS_MEET.test(seam) || (!isCode && CLAUSES_MEET.test(seam))) return true;
   return hasWords(left) && hasWords(right) && !SIGN_AT_SEAM.test(seam);
 }

@@ -119,6 +119,10 @@ class NothingDroppedTest {
         /*$W*/
         *$W*.$W
         *$W*/$W
+        *$W*.*
+        *$W*.{$W,$W}
+        *$W*/
+        *$W*/*.$W
         $W *$W = ($W*)$W;
         $W (*$W)($W*);
         $W *$W($W*, $W)

@@ -341,6 +341,7 @@ class OtherFormatsTest {
             "*Done*. Next",
             "*Done*...",
             "*3*/5",
+            "*12ms*/200ms",
             "*Disk full*/db1",
             "(*up (2)*)",
             "*1) up*",
