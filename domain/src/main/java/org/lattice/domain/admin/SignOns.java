@@ -174,14 +174,19 @@ public final class SignOns {
     if (holder != null) {
       return holder;
     }
-    String last = Links.lastHolder(change, Links.withoutIssuer(identity.getSubject()));
-    Stream<String> leaver = last != null && hasLeft(change, last) ? Stream.of(last) : Stream.of();
-    Stream<String> unlinked =
+    List<String> users =
         usersWith(new Resources.Term("externalId", identity.getSubject())).stream()
             .flatMap(id -> Stream.ofNullable(Resources.USERS.find(change::read, id)))
             .filter(user -> user.getJson().contains(identity.getSubject())) // Terms ignore case.
             .map(ResourceRow::getName)
-            .filter(name -> !change.guarded().get(name).hasIdentity());
+            .toList();
+    Stream<String> unlinked =
+        users.stream().filter(name -> !change.guarded().get(name).hasIdentity());
+    String last = Links.lastHolder(change, Links.withoutIssuer(identity.getSubject()));
+    // An active user has come back since, even if their account is linked at another issuer.
+    boolean isBack = users.stream().anyMatch(name -> !hasLeft(change, name));
+    Stream<String> leaver =
+        last != null && hasLeft(change, last) && !isBack ? Stream.of(last) : Stream.of();
     return Stream.concat(unlinked, leaver)
         .min(Comparator.comparing(name -> hasLeft(change, name)))
         .orElse(null);
