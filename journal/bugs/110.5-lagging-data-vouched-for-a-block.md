@@ -12,4 +12,4 @@
 
 **Cost.** [106.2](106.2-blocked-invitation-without-old-data.md) now also happens if just one node's data survives. That disk is the same whether the domain died with it or went on without it, so one of the two stories must end wrongly, and being shown an invitation can be undone. Each further copy costs a restore one more pass over the blocks.
 
-**Left.** By reading, two copies can both lag if one is from a seat that had moved away.
+**Left.** See [119.1, 119.2, 119.4 and 119.6](119.1-which-copies-vouch-for-a-block.md).

@@ -76,11 +76,20 @@ final class OwnerFile {
 
   /** Whose data the folder holds, if it says so. */
   static OptionalInt node(Path folder) {
+    return number(folder, 2);
+  }
+
+  /** Whether its domain was one of 1 or of 3 nodes, if it says so. */
+  static OptionalInt nodes(Path folder) {
+    return number(folder, 4);
+  }
+
+  private static OptionalInt number(Path folder, int group) {
     try {
       List<String> found = read(folder.resolve(NAME));
       Matcher parts = LINE.matcher(isIntact(found) ? found.getFirst() : "");
-      return parts.lookingAt()
-          ? OptionalInt.of(Integer.parseInt(parts.group(2)))
+      return parts.lookingAt() && parts.group(group) != null
+          ? OptionalInt.of(Integer.parseInt(parts.group(group)))
           : OptionalInt.empty();
     } catch (IOException _) {
       return OptionalInt.empty();

@@ -45,9 +45,12 @@ final class WithdrawalsFile {
     for (Together together : oldData(folder)) {
       Keyring keyring = FileKeyring.open(config.paths().keys());
       int node = OwnerFile.node(together.folder()).orElse(config.index());
+      // A restore may change the number of nodes, and leaves what was left behind to the new owner.
+      boolean alone =
+          !together.leftBehind()
+              && OwnerFile.nodes(together.folder()).orElse(config.nodes().size()) == 1;
       OldDataSearch.Folder reader =
-          search.nextFolder(
-              config.nodes().size() == 1 ? OptionalInt.empty() : OptionalInt.of(node));
+          search.nextFolder(alone ? OptionalInt.empty() : OptionalInt.of(node));
       for (Copy copy :
           together.copies().stream().sorted(comparingInt(Copy::shard).reversed()).toList()) {
         Path part = copy.folder();
@@ -72,19 +75,19 @@ final class WithdrawalsFile {
   }
 
   /** Copies within one node's folder. */
-  private record Together(Path folder, List<Copy> copies) {}
+  private record Together(Path folder, List<Copy> copies, boolean leftBehind) {}
 
   private static List<Together> oldData(Path folder) throws IOException {
     List<Together> all = new ArrayList<>();
     for (Path aside : NodeData.setAsideFolders(folder)) {
-      all.add(new Together(aside, new ShardFolders(aside).copies()));
-      all.add(new Together(aside, new ShardFolders(aside).leftBehind()));
+      all.add(new Together(aside, new ShardFolders(aside).copies(), false));
+      all.add(new Together(aside, new ShardFolders(aside).leftBehind(), true));
     }
     ShardFolders own = new ShardFolders(folder);
     if (NodeData.holdsData(folder)) {
-      all.add(new Together(folder, own.copies()));
+      all.add(new Together(folder, own.copies(), false));
     }
-    all.add(new Together(folder, own.leftBehind()));
+    all.add(new Together(folder, own.leftBehind(), true));
     all.removeIf(together -> together.copies().isEmpty());
     return all;
   }

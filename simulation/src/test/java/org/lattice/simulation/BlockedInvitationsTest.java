@@ -433,6 +433,24 @@ class BlockedInvitationsTest extends CallStory {
     assertThat(bobReads()).isEqualTo("not_found");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoesItIfThatOneEndsBeforeTheBackup(int lost) {
+    List<SimulatedNode> nodes = federation.domain(B).nodes();
+    federation.runFor(ofSeconds(5));
+    nodes.get((lost + 1) % 3).kill();
+    federation.runFor(ofSeconds(5));
+    block(0);
+    ByteString backup = backUp(B);
+    inviteWhileDown();
+    loseDisk(nodes.get(lost));
+
+    federation.domain(B).restoreOverOldData(backup);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+  }
+
   private void loseDisk(SimulatedNode node) {
     node.kill();
     node.restart(new SimulatedStorage(federation.scheduler()));

@@ -52,7 +52,13 @@ final class Verdicts {
         var last = one.getLast().toBuilder().setInDoubt(!proven).build();
         change.write(EndedRoles.row(one.getConversation(), last, place));
       }
-      case BLOCK -> block(found.getBlock(), proven, place, change);
+      case BLOCK -> {
+        if (found.getBlock().getBehind()) {
+          second(found.getBlock(), place, change);
+        } else {
+          block(found.getBlock(), proven, place, change);
+        }
+      }
       case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
     }
   }
@@ -72,7 +78,9 @@ final class Verdicts {
       since = Math.max(since, known.sinceMillis());
       sole = known.sole();
     }
-    boolean sure = since == Long.MAX_VALUE || seconds(found, known);
+    boolean sure =
+        since == Long.MAX_VALUE
+            || (known != null && found.hasWitness() && seconds(known.sole(), found.getWitness()));
     var note = new Blocks.Note(since, sure ? null : sole);
     change.write(Stored.put(key, Stored.wrap(Blocks.with(row, note, place))));
   }
@@ -82,18 +90,25 @@ final class Verdicts {
     byte[] key = found.getKey().toByteArray();
     byte[] row = change.read(key);
     Blocks.Note known = row == null ? null : Blocks.note(row, place);
-    if (row != null && known != null && seconds(found, known)) {
+    if (row != null
+        && known != null
+        && found.hasWitness()
+        && seconds(found.getWitness(), known.sole())) {
       change.write(
           Stored.put(key, Stored.wrap(Blocks.withStoodSince(row, known.sinceMillis(), place))));
     }
   }
 
-  private static boolean seconds(Withdrawal.Block found, Blocks.@Nullable Note known) {
-    Witness first = known == null ? null : known.sole();
-    return first != null
-        && found.hasWitness()
-        && found.getWitness().getLog() == first.getLog()
-        && found.getWitness().getNode() != first.getNode();
+  /**
+   * A log goes on without a node that has lost its seat, so the longer copy must show both seated.
+   */
+  private static boolean seconds(@Nullable Witness shorter, @Nullable Witness longer) {
+    return shorter != null
+        && longer != null
+        && shorter.getLog() == longer.getLog()
+        && shorter.getNode() != longer.getNode()
+        && (longer.getSeatsCount() == 0
+            || longer.getSeatsList().containsAll(List.of(shorter.getNode(), longer.getNode())));
   }
 
   private static void account(Withdrawal.Account found, boolean proven, AccountChange change) {

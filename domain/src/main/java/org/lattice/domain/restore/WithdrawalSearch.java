@@ -21,10 +21,12 @@ import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.Reach;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+import org.lattice.domain.proto.WithdrawalsProto.Witness;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
@@ -102,23 +104,37 @@ final class WithdrawalSearch {
     return found.build();
   }
 
-  /** Data that ends just where the backup does is no news, but shows that the blocks stood. */
+  /**
+   * Data that ends just where the backup does is no news, but shows that the blocks stood. A root's
+   * that ends before it is still one of two copies.
+   */
   private void findBlocks(OldShard old, Findings.Builder found) {
-    boolean continues = old.whole() && old.epoch() == epoch && found.getEnd().getIndex() >= index;
-    if (!continues && !found.getLater()) {
+    boolean sameLog = old.whole() && old.epoch() == epoch;
+    boolean behind = !found.getLater() && !(sameLog && found.getEnd().getIndex() >= index);
+    if (behind && !(sameLog && old.shard() == ShardMap.ROOT)) {
       return;
     }
-    long log = Coverages.key(old.epoch(), old.shard());
+    Witness.Builder witness =
+        Witness.newBuilder()
+            .setLog(Coverages.key(old.epoch(), old.shard()))
+            .addAllSeats(seats(old));
     restored.scan(
         Keys.BLOCKED.of(),
         Keys.end(Keys.BLOCKED.of()),
         (key, row) -> {
           long since = stoodSince(key, row, old.store(), found.getEnd().getIndex());
           Withdrawal.Block.Builder block = found.addWithdrawalsBuilder().getBlockBuilder();
-          block.setKey(Stored.wrap(key)).setStoodSinceMs(since);
-          old.node().ifPresent(node -> block.getWitnessBuilder().setLog(log).setNode(node));
+          block.setKey(Stored.wrap(key)).setStoodSinceMs(since).setBehind(behind);
+          old.node().ifPresent(node -> block.setWitness(witness.setNode(node)));
           return true;
         });
+  }
+
+  private static List<Integer> seats(OldShard old) {
+    byte[] map = old.shard() == ShardMap.ROOT ? old.store().get(Keys.SHARDS.of()) : null;
+    return map == null
+        ? List.of()
+        : new ShardMap(Stored.parse(Shards.parser(), map)).holding(0).nodes();
   }
 
   /** Data that was itself restored may have a block only because its backup had. */
