@@ -5,8 +5,6 @@ Ann's, and declines her first invitation. Its link is then down while she adds h
 conversation and makes him a reader.
 
 --control: the clock is right throughout. --plain: she leaves his role as it is.
-
-Tags: known issue
 """
 
 import shutil

@@ -41,7 +41,7 @@ public final class Blocks {
   /** Whether it arrived after a restore, and so may be from a time when its block was lifted. */
   public static boolean wasDeclinedInHindsight(Store store, String conversation, String address) {
     byte[] row = store.get(Keys.DECLINED.of(conversation, address));
-    return row != null && row.length == 2 * Long.BYTES;
+    return row != null && row.length >= 2 * Long.BYTES;
   }
 
   /** Of one that was declined in hindsight. Later changes of role leave this version as it is. */
@@ -50,10 +50,18 @@ public final class Blocks {
         requireNonNull(store.get(Keys.DECLINED.of(conversation, address))), Long.BYTES);
   }
 
+  /** The log index at which that version arrived. 0 if it is not in hindsight, or not known. */
+  public static long firstArrivedAt(Store store, String conversation, String address) {
+    byte[] row = store.get(Keys.DECLINED.of(conversation, address));
+    return row == null || row.length < 3 * Long.BYTES ? 0 : Keys.number(row, 2 * Long.BYTES);
+  }
+
   /** {@code first} is 0 unless it is in hindsight. */
-  static byte[] declined(long version, long first) {
+  static byte[] declined(long version, long first, long arrived) {
     byte[] row = Longs.toByteArray(version);
-    return first == 0 ? row : Bytes.concat(row, Longs.toByteArray(first));
+    return first == 0
+        ? row
+        : Bytes.concat(row, Longs.toByteArray(first), Longs.toByteArray(arrived));
   }
 
   public static long madeMillis(byte[] row) {

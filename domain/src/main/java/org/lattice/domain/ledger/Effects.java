@@ -101,7 +101,9 @@ final class Effects {
             if (isUnwanted(version, set.address())) {
               byte[] row =
                   Blocks.declined(
-                      version.number(), firstInHindsight(version, set.address(), orderedNow));
+                      version.number(),
+                      firstInHindsight(version, set.address(), orderedNow),
+                      firstArrival(set.address()));
               decline(rows, row, set.address(), locals.contains(set.address()));
             } else {
               forgetDecline(rows, set.address());
@@ -187,6 +189,12 @@ final class Effects {
     }
     boolean mayHaveReturned = !orderedNow && (copy.hosted() || Restores.lieBetween(0, index));
     return format >= 5 && mayHaveReturned ? version.number() : 0;
+  }
+
+  private long firstArrival(String address) {
+    return Blocks.wasDeclinedInHindsight(ledger.store(), copy.id(), address)
+        ? Blocks.firstArrivedAt(ledger.store(), copy.id(), address)
+        : index;
   }
 
   /** A change of role by someone who is blocked neither declines nor undoes that. */

@@ -107,8 +107,7 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
     Version invitation = Departures.versionAt(ledger, copy, version);
     long invited = current.onOwnClock(copy.host(), invitation.entry().timeMillis());
     long restored = ledger.invitations().beganMillis();
-    boolean isNew =
-        restored > ledger.keyClock().wallMillis() && followsCatchUp(copy, address, version);
+    boolean isNew = restored > ledger.keyClock().wallMillis() && followsCatchUp(copy, address);
     return Blocks.against(ledger.store(), address, invitation.writer().author())
         .map(row -> Blocks.stoodSince(row, ledger.appliedIndex()))
         .anyMatch(
@@ -121,10 +120,12 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
   }
 
   /** Shows an invitation to be newer than a restore that a fast clock has dated. */
-  private boolean followsCatchUp(ConversationCopy copy, String address, long version) {
-    long arrived = ledger.invitations().invitedIndex(address, copy.id());
+  private boolean followsCatchUp(ConversationCopy copy, String address) {
+    long arrived =
+        Math.min(
+            ledger.invitations().invitedIndex(address, copy.id()),
+            Blocks.firstArrivedAt(ledger.store(), copy.id(), address));
     return !copy.hosted()
-        && version == Blocks.declinedAt(ledger.store(), copy.id(), address)
         && !Restores.lieBetween(arrived, ledger.appliedIndex())
         && ledger.cache().restores().hadCaughtUp(copy.host(), arrived);
   }
