@@ -554,6 +554,18 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 115.7 | [Firefox glued commands that a class such as `block` puts on lines](115.7-firefox-glues-lines-of-a-block-class.md) |
 | 116.4 | [A copy that could not be written was retried in silence](116.4-a-copy-that-cannot-be-written.md) |
 | 117.1 to 117.6 | [What the fixes of order left or caused](117-after-the-fixes-of-order.md) |
+| 118.1 | [Chromium's paste doubled each `<br>` of text that keeps its spaces](118.1-chromium-paste-doubled-breaks.md) |
+| 118.2 to 118.5 | [What the fixes of answers beside held writes had missed](118.2-relatives-of-wrong-answers.md) |
+| 118.6 | [globs whose ending is no letter lost their asterisks](118.6-more-globs-lost-their-asterisks.md) |
+| 118.7 | [A successor is made though a try with its key got 404 (open)](118.7-successor-after-a-final-404.md) |
+| 118.8 | [a paste put blanks into Japanese text, and before a power](118.8-paste-put-blanks-into-a-row.md) |
+| 119.1, 119.2, 119.4 and 119.6 | [The wrong copies of old data vouched for a block](119.1-which-copies-vouch-for-a-block.md) |
+| 119.3 | [After a restore under a fast clock, a change of role got past a block](119.3-change-of-role-after-a-fast-clock.md) |
+| 119.5 | [After a change of issuer, an active user could not be linked again](119.5-former-account-barred-a-link.md) |
+| 119.7 | [Three kinds of user who were deactivated before sign-on was set up can sign on](119.7-some-leavers-still-sign-on.md) |
+| 119.8 | [After a restore under a fast clock, a delayed invitation gets past a block](119.8-late-invitation-after-a-fast-clock.md) |
+| - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
+| Seed 9014012 | [An outbox is not empty two minutes after healing](seed-9014012-an-outbox-stays.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
 | 99.3 | [After a second restore, a block let in invitations from the outage](99.3-second-restore-let-invitations-in.md) |
 | 99.4, 99.5 | [A search for people missed names without saying so](99.4-searches-missed-late-names.md) |

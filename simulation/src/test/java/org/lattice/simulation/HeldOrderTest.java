@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -261,6 +262,27 @@ class HeldOrderTest extends CallStory {
     var _ = post(BOB, "post", "Firing.");
 
     federation.await("it is saved", ofSeconds(3), () -> alice.version() == 2);
+  }
+
+  @Test
+  void aChangeBehindADepartureHoldsUpNoOtherEditor() {
+    OpenConversation typing = typist();
+    OpenConversation leaving = federation.user(BOB).open(PAD);
+    federation.runFor(ofSeconds(1));
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(10));
+    User.type(typing, "k");
+    federation.runFor(ofSeconds(1));
+    leaving.edit(editor -> editor.removeParticipant(BOB));
+    federation.runFor(Duration.ZERO);
+    leaving.edit(editor -> editor.removeParticipant(ANN));
+    federation.runFor(ofSeconds(1));
+    federation.domain(B).leader().kill();
+    federation.runFor(ofSeconds(10));
+    federation.heal(A);
+    federation.runFor(ofSeconds(30));
+
+    assertThat(User.text(alice)).isEqualTo(">kk");
   }
 
   /** An editor of Bob's whose first delta is saved. */

@@ -102,8 +102,12 @@ final class Lines {
   /** Gives places to the writer's later deltas, up to a number. */
   void held(WriterProgress writer, Outbox outbox, long last) {
     Place place = writer.place;
+    // A departure waits for everything, so nothing may wait for it, or for what is behind it.
+    Delta first = outbox.find(writer.key.writer(), 1);
+    if (first != null && isDeparture(first)) {
+      return;
+    }
     for (Delta delta : outbox.after(writer.key.writer(), place.seen)) {
-      // A departure waits for everything, so nothing may wait for it.
       if (delta.number() > last || isDeparture(delta)) {
         break;
       }
