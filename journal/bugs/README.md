@@ -564,8 +564,8 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 119.5 | [After a change of issuer, an active user could not be linked again](119.5-former-account-barred-a-link.md) |
 | 119.7 | [Three kinds of user who were deactivated before sign-on was set up can sign on](119.7-some-leavers-still-sign-on.md) |
 | 119.8 | [After a restore under a fast clock, a delayed invitation gets past a block](119.8-late-invitation-after-a-fast-clock.md) |
+| Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
-| Seed 9014012 | [An outbox is not empty two minutes after healing](seed-9014012-an-outbox-stays.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
 | 99.3 | [After a second restore, a block let in invitations from the outage](99.3-second-restore-let-invitations-in.md) |
 | 99.4, 99.5 | [A search for people missed names without saying so](99.4-searches-missed-late-names.md) |

@@ -8,4 +8,4 @@
 
 **Fix.** Nothing behind a first delta that is a departure takes a place.
 
-**Test.** `HeldOrderTest.aChangeBehindADepartureHoldsUpNoOtherEditor` and the seed, which both failed before.
+**Test.** `HeldOrderTest.aChangeBehindADepartureHoldsUpNoOtherEditor` and the seed, which both failed before. Seeds 9014012, 52000743 and 52002007 also ended with a full outbox before this fix, and pass with it. They were not traced.

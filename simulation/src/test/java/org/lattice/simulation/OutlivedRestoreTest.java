@@ -68,6 +68,44 @@ class OutlivedRestoreTest extends ShardStory {
     assertTheDomainWorks();
   }
 
+  @Test
+  void oneThatIsEmptiedJoinsBesideAFounderThatIsCutOff() {
+    addAgainBesideAFounder(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it takes the old disk's map, and then counts as having outlived the restore",
+      withExceptions = AssertionError.class)
+  void soDoesItIfThatFounderHasADiskFromBeforeTheRestore() {
+    addAgainBesideAFounder(true);
+  }
+
+  private void addAgainBesideAFounder(boolean oldDisk) {
+    ByteString backup = growAndBackUp(false);
+    SimulatedNode founder = sharded.nodes().getFirst();
+    SimulatedStorage old = founder.storage().copy();
+    added().forEach(SimulatedNode::kill);
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+    federation.runFor(ofSeconds(10));
+
+    SimulatedNode again = added().getFirst();
+    for (int other : List.of(1, 2)) {
+      sharded.network().cut(other, founder.number());
+      sharded.network().cut(other, again.number());
+    }
+    founder.restart(oldDisk ? old : founder.storage());
+    again.restart(new SimulatedStorage(federation.scheduler()));
+    federation.runFor(ofSeconds(2));
+    sharded.network().heal();
+    federation.runFor(ofSeconds(10));
+    sharded.call(root -> root.operator().addNode(sharded.member(again.number())));
+    federation.runFor(ofSeconds(30));
+
+    assertThat(again.shards().fence().describe()).isNull();
+    assertThat(again.shards().map().stamp()).isEqualTo(map().stamp());
+  }
+
   /** Only its wall clock shows that a machine was suspended. */
   @Test
   void thoseThatWakeFromSuspensionHaveNoLease() {
