@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -227,7 +228,20 @@ class HeldOrderTest extends CallStory {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRemovalStaysBetweenWhatWasTypedBeforeAndAfter(boolean newLeader) {
+  void aRemovalStaysBeforeWhatWasTypedAfter(boolean newLeader) {
+    // A new leader does not know which typing came first, and puts it all behind the removal.
+    assertThat(versionOfARemovalAmidTyping(newLeader)).isEqualTo(newLeader ? 4 : 44);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the order of first deltas is stored",
+      withExceptions = AssertionError.class)
+  void aNewLeaderKeepsEarlierTypingBeforeIt() {
+    assertThat(versionOfARemovalAmidTyping(true)).isEqualTo(44);
+  }
+
+  private long versionOfARemovalAmidTyping(boolean newLeader) {
     List<OpenConversation> editors = List.of(typist(), typist());
     federation.linkDown(A);
     federation.runFor(ofSeconds(10));
@@ -246,9 +260,9 @@ class HeldOrderTest extends CallStory {
     }
     federation.heal(A);
 
-    // A new leader does not know which typing came first, and puts it all behind the removal.
-    assertThat(version(write(BOB, "removal").apply(PAD, removal))).isEqualTo(newLeader ? 4 : 44);
+    long version = version(write(BOB, "removal").apply(PAD, removal));
     federation.await("all is saved", ofSeconds(10), () -> alice.version() == 45);
+    return version;
   }
 
   @Test
