@@ -102,8 +102,14 @@ class OutlivedRestoreTest extends ShardStory {
     sharded.call(root -> root.operator().addNode(sharded.member(again.number())));
     federation.runFor(ofSeconds(30));
 
-    assertThat(again.shards().fence().describe()).isNull();
-    assertThat(again.shards().map().stamp()).isEqualTo(map().stamp());
+    String problem = again.shards().fence().describe();
+    boolean hasTheMap = again.shards().map().stamp().equals(map().stamp());
+    if (problem != null) {
+      again.restart(new SimulatedStorage(federation.scheduler())); // As it asks, so the story ends.
+    }
+
+    assertThat(problem).isNull();
+    assertThat(hasTheMap).isTrue();
   }
 
   /** Only its wall clock shows that a machine was suspended. */
