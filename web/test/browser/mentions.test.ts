@@ -266,31 +266,41 @@ test("a conversation that cannot be archived stays open", async () => {
   expect(await bob.texts()).toEqual(["Text"]);
 });
 
-test("on a phone the focus goes to the row that was open, or to the next", async () => {
-  const guest = "carol@beta.test";
-  const start = () => startConversation([guest], (edits) => edits.post("Text"));
-  for (let i = 0; i < 3; i++) await start();
-  const carol = await Person.arrive(guest, "", { viewport: { width: 375, height: 667 } });
-  const rows = carol.page.locator(".inbox li a");
-  await rows.nth(2).waitFor();
-  const [first, second, third] = await rows.evaluateAll((all) =>
-    all.map((it) => it.getAttribute("href")),
-  );
-  const isAt = (href: unknown) =>
-    expect
-      .poll(() => carol.page.evaluate(() => document.activeElement?.getAttribute("href")))
-      .toBe(href);
-  await rows.first().press("Enter");
-  await carol.sees("Text");
-  await carol.page.getByLabel("Back to the inbox").press("Enter");
-  await isAt(first);
-  await carol.press("Enter");
-  await carol.choose("Conversation actions", "Archive");
-  await isAt(second);
-  await carol.press("Tab", "Enter");
-  await carol.button("Dismiss").press("Enter");
-  await isAt(third);
-});
+test.each(["as it comes", "late"])(
+  "on a phone the focus goes to the row that was open, or to the next, with the answer %s",
+  async (answer) => {
+    const guest = "carol@beta.test";
+    const start = () => startConversation([guest], (edits) => edits.post("Text"));
+    const started = [await start(), await start(), await start()];
+    const carol = await Person.arrive(guest, "", { viewport: { width: 375, height: 667 } });
+    const rows = carol.page.locator(".inbox li a");
+    for (const it of started) await rowOf(carol, it).getByText("Text", { exact: true }).waitFor();
+    const [first, second, third] = await rows.evaluateAll((all) =>
+      all.map((it) => it.getAttribute("href")),
+    );
+    const isAt = (href: unknown) =>
+      expect
+        .poll(() => carol.page.evaluate(() => document.activeElement?.getAttribute("href")))
+        .toBe(href);
+    await rows.first().press("Enter");
+    await carol.sees("Text");
+    await carol.page.getByLabel("Back to the inbox").press("Enter");
+    await isAt(first);
+    await carol.press("Enter");
+    if (answer === "late")
+      await carol.page.route(/\/attention$/, async (route) => {
+        if (route.request().method() === "GET") return route.continue();
+        const response = await route.fetch();
+        await carol.page.locator(`.inbox a[href="${first}"]`).waitFor({ state: "detached" });
+        return route.fulfill({ response });
+      });
+    await carol.choose("Conversation actions", "Archive");
+    await isAt(second);
+    await carol.press("Tab", "Enter");
+    await carol.button("Dismiss").press("Enter");
+    await isAt(third);
+  },
+);
 
 test("a search says that a filter narrows it", async () => {
   const bob = await Person.arrive(BOB);
