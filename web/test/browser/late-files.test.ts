@@ -124,7 +124,7 @@ test("a late file does not bring its deleted message back", async () => {
   await attachNamed(bob, "b");
   await becomes("", "hers");
   alice.edit((edits) => edits.deleteMessage(edits.document.messages[1] ?? expect.unreachable()));
-  await bob.reads("Deleted");
+  await bob.page.locator("article").getByText("Deleted", { exact: true }).waitFor();
   release("b");
   await bob.reads("Its message has been deleted");
   await bob.button("Try again").click();

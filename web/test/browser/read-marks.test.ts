@@ -197,6 +197,8 @@ test("a first visit points to a mention that the list has yet to hear of", async
   await link.click();
   await bob.reads("1 new above");
   expect((await api.attention(alice.id)).mention).toBeDefined();
+  // Other tests use this account, and must meet no alert.
+  await api.markRead(alice.id, alice.version);
 });
 
 test.each(["open", "cut off", "closed"])(
