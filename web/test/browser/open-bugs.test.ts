@@ -1,7 +1,8 @@
 // Known issues. Each test fails at its last line, and passes only while it does.
 import { expect, test } from "vitest";
-import { ALICE, freeze, homeOf } from "../support/federation";
+import { ALICE, BOB, freeze, homeOf } from "../support/federation";
 import { neighbours } from "../support/neighbours";
+import { occupyStorage } from "../support/situations";
 
 test.fails("a second tab shows what is held of the first tab's typing", async () => {
   const { alice, bob } = await neighbours("Text");
@@ -28,4 +29,28 @@ test.fails("an emptied message stays under a cursor that its page has yet to hea
   await bob.type("!");
   await expect.poll(() => alice.document?.messages[0]?.text).toBe("Text!");
   expect(message.deleted).toBe(false);
+});
+
+test.fails("an emptied message goes when its page closes while the disk is busy", async () => {
+  const { alice, bob } = await neighbours("Text");
+  await bob.composer.click();
+  await bob.press("x");
+  await expect.poll(() => alice.document?.messages[1]?.text).toBe("x");
+  await bob.hasStatus("Saved");
+  const message = alice.document?.messages[1] ?? expect.unreachable();
+  const other = await bob.context.newPage();
+  await other.goto("/favicon.svg");
+  const freeDisk = await occupyStorage(other, BOB);
+  const release = bob.holdIncoming();
+  await bob.press("Backspace");
+  await expect.poll(() => message.text).toBe("");
+  await bob.page.goto("/favicon.svg");
+  await expect
+    .poll(() => other.evaluate(() => navigator.locks.query()))
+    .toMatchObject({ held: [] });
+  await other.waitForTimeout(1000);
+  await freeDisk();
+  release();
+  await other.goto(`/#/${alice.id}`);
+  await expect.poll(() => message.gone, { timeout: 5000 }).toBe(true);
 });

@@ -14,6 +14,7 @@ import {
   startConversation,
 } from "../support/federation";
 import { Person } from "../support/person";
+import { occupyStorage } from "../support/situations";
 import { doomEdits } from "../support/refusals";
 
 const startWith = (address: string) =>
@@ -131,16 +132,7 @@ test("what is on this device was synced to its disk, and survives a crash", asyn
 test("while the disk is busy, typing goes on and is not said to be on this device", async () => {
   const conversation = await startWith(BOB);
   const bob = await Person.arrive(BOB, conversation.id, { cuttable: true });
-  // Other transactions wait for as long as this one keeps making requests.
-  const disk = await bob.page.evaluateHandle(async (name) => {
-    const opening = indexedDB.open(name);
-    await new Promise((resolve) => (opening.onsuccess = resolve));
-    const store = opening.result.transaction("unsaved", "readwrite").objectStore("unsaved");
-    const disk = { busy: true };
-    const hold = () => disk.busy && (store.count().onsuccess = hold);
-    hold();
-    return disk;
-  }, `lattice/${BOB}`);
+  const freeDisk = await occupyStorage(bob.page, BOB);
   bob.linked = false;
   await bob.point(0, "Start.");
   await bob.type(" Slow disk.");
@@ -148,7 +140,7 @@ test("while the disk is busy, typing goes on and is not said to be on this devic
   await bob.reads("Your server is unreachable");
   await bob.hasStatus("Saving…");
 
-  await disk.evaluate((disk) => (disk.busy = false));
+  await freeDisk();
   await bob.hasStatus("On this device");
   await bob.page.reload();
   bob.linked = true;

@@ -6,6 +6,7 @@ import { ALICE, BOB, startConversation } from "../support/federation";
 import { linesOn } from "../support/markup";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
+import { occupyStorage } from "../support/situations";
 
 /** Alice has written a message with a box for each task. */
 async function checklists(...tasks: string[]) {
@@ -140,13 +141,27 @@ test("a page that is offline deletes only the empty messages that nobody else ha
   expect(draft).toMatchObject({ text: "Mine", deleted: false });
 });
 
-test("a message that is left empty goes when its page closes", async () => {
-  const { alice, bob, draft } = await newMessage();
-  await bob.press("Control+a", "Backspace");
-  await bob.page.goto("/favicon.svg");
-  await bob.page.goto(`/#/${alice.id}`);
-  await expect.poll(() => draft.gone).toBe(true);
-});
+test.each(["has", "has not"])(
+  "a message that is left empty goes when its page closes, if that %s heard from the disk",
+  async (heard) => {
+    const { alice, bob, draft } = await newMessage();
+    await bob.hasStatus("Saved");
+    if (heard === "has not")
+      await bob.page.evaluate(() => {
+        IDBTransaction.prototype.addEventListener = () => undefined;
+      });
+    // So only the disk can take the deletion, which follows an edit that is not known to be saved.
+    const release = bob.holdIncoming();
+    await bob.press("Control+a", "Backspace");
+    await expect.poll(() => draft.text).toBe("");
+    const freeDisk = await occupyStorage(bob.page, BOB);
+    await freeDisk();
+    await bob.page.goto("/favicon.svg");
+    release();
+    await bob.page.goto(`/#/${alice.id}`);
+    await expect.poll(() => draft.gone).toBe(true);
+  },
+);
 
 test("playback names the writer of words that someone's undo brought back", async () => {
   const { bob, message } = await neighbours("Do not pay");

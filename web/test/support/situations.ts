@@ -31,6 +31,27 @@ export async function breakStorage(page: Page): Promise<() => Promise<unknown>> 
   return () => disk.evaluate((disk) => (disk.full = false));
 }
 
+/** Waits for earlier writes to IndexedDB to end, and makes later ones wait. Returns what ends that. */
+export async function occupyStorage(page: Page, address: string): Promise<() => Promise<unknown>> {
+  const free = await page.evaluateHandle(async (name) => {
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const store = opening.result.transaction("unsaved", "readwrite").objectStore("unsaved");
+    const ended = new Promise((resolve) => (store.transaction.oncomplete = resolve));
+    let busy = true;
+    await new Promise((begun) => {
+      // Other transactions wait for as long as this one keeps making requests.
+      const hold = () => busy && (store.count().onsuccess = () => begun(hold()));
+      hold();
+    });
+    return async () => {
+      busy = false;
+      await ended;
+    };
+  }, `lattice/${address}`);
+  return () => free.evaluate((free) => free());
+}
+
 /** Calls reach the server, but their answers are lost, until the returned function is called. */
 export async function loseAnswers(
   page: Page,

@@ -189,7 +189,8 @@ export class DeviceStore implements SubmissionStore {
 
   /** The page is going, so this cannot wait for a write that is under way. */
   writeNow(): void {
-    void this.write();
+    // An empty write would only make the next one wait, and the browser drops those that wait.
+    if (this.unwritten.size + this.answered.size > 0) void this.write();
   }
 
   /** The session has ended. */

@@ -42,8 +42,12 @@ export function MessageList({ stage }: { stage: Stage }) {
       "abort",
       focusLosses.subscribe(() => stage.resumeAfterDialog()),
     );
-    // Ahead of the listener that stores what is unsent.
-    addEventListener("pagehide", () => stage.actions.sweep(), { signal, capture: true });
+    const sweepAndStore = () => {
+      stage.actions.sweep();
+      // The session's listener has already run: on the window, Chromium ignores `capture`.
+      stage.session.store.writeNow();
+    };
+    addEventListener("pagehide", sweepAndStore, { signal });
     return () => {
       leaving.abort();
       stage.list = undefined;
