@@ -70,26 +70,32 @@ class OutlivedRestoreTest extends ShardStory {
 
   @Test
   void oneThatIsEmptiedJoinsBesideAFounderThatIsCutOff() {
-    addAgainBesideAFounder(false);
+    addAgainBesideAFounder(false, false);
+  }
+
+  @Test
+  void soDoesItIfThatFounderHasADiskFromBeforeTheRestore() {
+    addAgainBesideAFounder(true, false);
   }
 
   @Test
   @ExpectedToFail(
       value = "it takes the old disk's map, and then counts as having outlived the restore",
       withExceptions = AssertionError.class)
-  void soDoesItIfThatFounderHasADiskFromBeforeTheRestore() {
-    addAgainBesideAFounder(true);
+  void soDoesOneThatHadASeatOfTheRootOnThatDisk() {
+    addAgainBesideAFounder(true, true);
   }
 
-  private void addAgainBesideAFounder(boolean oldDisk) {
-    ByteString backup = growAndBackUp(false);
+  private void addAgainBesideAFounder(boolean oldDisk, boolean hadTheRoot) {
+    ByteString backup = growAndBackUp(hadTheRoot);
+    SimulatedNode again =
+        sharded.nodes().get(hadTheRoot ? map().holding(0).nodes().getFirst() : ShardMap.SEATS);
     SimulatedNode founder = sharded.nodes().getFirst();
     SimulatedStorage old = founder.storage().copy();
     added().forEach(SimulatedNode::kill);
     sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
     federation.runFor(ofSeconds(10));
 
-    SimulatedNode again = added().getFirst();
     for (int other : List.of(1, 2)) {
       sharded.network().cut(other, founder.number());
       sharded.network().cut(other, again.number());

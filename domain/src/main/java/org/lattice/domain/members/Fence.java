@@ -128,9 +128,19 @@ public final class Fence {
     return hasGrown() && nanos() - leasedUntilNanos >= 0;
   }
 
-  /** An empty node takes any map, and one from before a restore would keep it out for good. */
-  boolean mayGiveMapToEmptyNode() {
-    return isFounder(self) || (!disputed && admits(ShardMap.ROOT, loop));
+  /**
+   * An empty node takes any map, and one from before a restore would keep it out for good. So a
+   * founder, whose disk may be that old, waits for the root's word, unless the root may need that
+   * node first.
+   */
+  boolean mayGiveMapToEmptyNode(int node, boolean rootServes) {
+    if (!isFounder(self)) {
+      return !disputed && admits(ShardMap.ROOT, loop);
+    }
+    return rootServes
+        || !lacksLease()
+        || isFounder(node)
+        || own.get().holding(0).nodes().contains(node);
   }
 
   /** This node is reporting to every other. */

@@ -167,7 +167,8 @@ public final class Gossip implements Siblings.Receiver {
       told.setEchoNanos(its.getSentNanos());
     }
     boolean mayBeEmpty = its == null || its.getStamp().getOrigin() == 0;
-    if (withMap && (!mayBeEmpty || fence.mayGiveMapToEmptyNode())) {
+    if (withMap
+        && (!mayBeEmpty || fence.mayGiveMapToEmptyNode(node, roll.hasServingRoot(own.get())))) {
       told.setMap(own.get().row());
     }
     mesh.send(Mesh.address(node, PART), told.build().toByteArray());
