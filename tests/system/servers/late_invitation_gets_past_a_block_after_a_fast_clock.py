@@ -5,8 +5,6 @@ Ann's, and declines her first invitation. Its link is down from before she adds 
 conversation until the time that the restore is dated has passed.
 
 --control: the clock is right throughout.
-
-Tags: known issue
 """
 
 import shutil

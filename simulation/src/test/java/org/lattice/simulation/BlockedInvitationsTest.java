@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -256,6 +257,34 @@ class BlockedInvitationsTest extends CallStory {
     invite();
     federation.heal(A);
     federation.runFor(ofSeconds(30));
+
+    assertThat(bobReads()).isEqualTo("not_found");
+    assertThat(copy().version()).as("he has left").isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before the catch-up", "before the invitation", "after it", "never"})
+  void soDoesItIfTheInvitationArrivesOnlyAfterAFastClocksDate(String putRight) {
+    Consumer<String> now = when -> shiftClocks(B, when.equals(putRight) ? -100_000 : 0);
+    block(0);
+    ByteString backup = backUp(B);
+    federation.linkDown(A);
+    shiftClocks(B, 100_000);
+    federation.domain(B).restore(backup, 3);
+    federation.runFor(ofSeconds(10));
+    now.accept("before the catch-up");
+    federation.heal(A);
+    federation.runFor(ofSeconds(20));
+    now.accept("before the invitation");
+
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(5));
+    invite();
+    now.accept("after it");
+    federation.domain(B).leader().restart();
+    federation.runFor(ofSeconds(100));
+    federation.heal(A);
+    federation.runFor(ofSeconds(40));
 
     assertThat(bobReads()).isEqualTo("not_found");
     assertThat(copy().version()).as("he has left").isEqualTo(2);

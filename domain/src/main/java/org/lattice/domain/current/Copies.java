@@ -2,6 +2,7 @@ package org.lattice.domain.current;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.current.Waits.Wait;
 import org.lattice.domain.lead.CopyQuestions;
+import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -28,6 +30,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.platform.Loop;
@@ -283,7 +286,16 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
     if (ledger.format() >= FORMAT_WITH_CATCH_UPS
         && hosts.wasSteadyIn(host, era.getAsInt())
         && lacksCatchUp(host)) {
-      leadership.send(Stored.write(Restores.caughtUp(host, ledger.appliedIndex(), era.getAsInt())));
+      long index = ledger.appliedIndex();
+      List<Row> rows = new ArrayList<>(List.of(Restores.caughtUp(host, index, era.getAsInt())));
+      Leader leader = leadership.leader();
+      if (leader != null) {
+        leader
+            .time()
+            .clockOf(host)
+            .ifPresent(now -> rows.add(Restores.caughtUpAt(host, index, now)));
+      }
+      leadership.send(Stored.write(rows));
     }
   }
 

@@ -188,7 +188,8 @@ public enum Keys {
   RECENCY('Z', Owner.EACH),
   /**
    * No parts, if the domain was ever restored: nothing. If only overridden: the log index then. A
-   * host: the log index and era at which its history was back.
+   * host: the log index and era at which its history was back. A host and "clock": that index, and
+   * the host's clock then.
    */
   RESTORED('R', Owner.EACH),
   /** Conversation that was stopped, and may lack history behind its host's cursor: nothing. */

@@ -4,6 +4,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 import org.lattice.replication.log.Position;
@@ -52,7 +53,23 @@ public final class Restores {
     return Stored.put(Keys.RESTORED.of(host), Stored.wrap(row));
   }
 
-  /** Whether that has been said in this era, and since the last restore before this entry. */
+  /** Says what that host's clock showed then. */
+  public static Row caughtUpAt(String host, long index, long hostMillis) {
+    byte[] row = Bytes.concat(Longs.toByteArray(index), Longs.toByteArray(hostMillis));
+    return Stored.put(clockKey(host), Stored.wrap(row));
+  }
+
+  /** Empty unless that has been said since the last restore before this entry. */
+  public OptionalLong caughtUpMillis(String host, long index) {
+    byte[] row = store.get(clockKey(host));
+    return row == null || lieBetween(index(row), index)
+        ? OptionalLong.empty()
+        : OptionalLong.of(Keys.number(row, Long.BYTES));
+  }
+
+  /**
+   * Whether a catch-up has been noted in this era, and since the last restore before this entry.
+   */
   public boolean hasCaughtUp(String host, long index, int era) {
     byte[] row = store.get(Keys.RESTORED.of(host));
     return row != null
@@ -99,6 +116,10 @@ public final class Restores {
   /** The copy has just been cut. */
   void cut(ConversationCopy copy) {
     copy.reorderedFrom = Math.min(firstAmbiguous(copy), copy.version + 1);
+  }
+
+  private static byte[] clockKey(String host) {
+    return Keys.RESTORED.of(host, "clock");
   }
 
   private static long index(byte[] row) {

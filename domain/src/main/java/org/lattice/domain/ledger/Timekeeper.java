@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Limits;
@@ -138,6 +139,12 @@ public final class Timekeeper {
   public long onOwnClock(String host, long timeMillis) {
     Long offset = offsets.get(host);
     return offset == null ? timeMillis : timeMillis + offset - now() + loop.wallMillis();
+  }
+
+  /** Empty if the host has not been heard. */
+  public OptionalLong clockOf(String host) {
+    Long offset = offsets.get(host);
+    return offset == null ? OptionalLong.empty() : OptionalLong.of(now() - offset);
   }
 
   /** Lets every recency up to the present one be logged, and returns that. */

@@ -105,15 +105,23 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
   /** Where no old data says, the history does: a block would have taken the account out. */
   private boolean wasBlocked(ConversationCopy copy, String address, long version) {
     Version invitation = Departures.versionAt(ledger, copy, version);
-    long invited = current.onOwnClock(copy.host(), invitation.entry().timeMillis());
+    long onHostsClock = invitation.entry().timeMillis();
+    long invited = current.onOwnClock(copy.host(), onHostsClock);
     long restored = ledger.invitations().beganMillis();
-    boolean isNew = restored > ledger.keyClock().wallMillis() && followsCatchUp(copy, address);
+    boolean followsCatchUp = followsCatchUp(copy, address);
+    boolean isNew = followsCatchUp && restored > ledger.keyClock().wallMillis();
+    // A catch-up may miss what the host had lost, so arriving after it is not enough.
+    OptionalLong caughtUp =
+        followsCatchUp
+            ? ledger.cache().restores().caughtUpMillis(copy.host(), ledger.appliedIndex())
+            : OptionalLong.empty();
     return Blocks.against(ledger.store(), address, invitation.writer().author())
         .map(row -> Blocks.stoodSince(row, ledger.appliedIndex()))
         .anyMatch(
             since -> {
               long doubt = since.equals(OptionalLong.of(Long.MAX_VALUE)) ? DOUBT_MILLIS : 0;
               return isNew
+                  || (caughtUp.isPresent() && onHostsClock >= caughtUp.getAsLong() + doubt)
                   || since.orElse(Long.MAX_VALUE) <= invited
                   || (!copy.hosted() && invited >= restored + doubt);
             });
