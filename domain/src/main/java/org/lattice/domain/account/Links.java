@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
@@ -59,6 +61,20 @@ public final class Links {
   /** As a directory knows someone, even before sign-on is set up. No account is linked to that. */
   public static Identity withoutIssuer(String subject) {
     return Identity.newBuilder().setSubject(subject).build();
+  }
+
+  /** By account, an id that the index has for it without an issuer. */
+  public static Map<String, String> idsWithoutIssuer(Store store) {
+    Map<String, String> ids = new HashMap<>();
+    byte[] prefix = Keys.IDENTITY.of("");
+    store.scan(
+        prefix,
+        Keys.end(prefix),
+        (key, name) -> {
+          ids.put(new String(name, UTF_8), Keys.name(key, prefix.length));
+          return true;
+        });
+    return ids;
   }
 
   static Row row(Identity identity, String name) {

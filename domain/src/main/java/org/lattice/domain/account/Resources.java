@@ -54,6 +54,12 @@ public enum Resources {
     return change.read(Bytes.concat(prefix(term), id.getBytes(UTF_8))) != null;
   }
 
+  /** Whether it has a term of that attribute, whatever the value. */
+  public boolean hasAttribute(ResourceRow resource, String attribute) {
+    ByteString prefix = Stored.wrap(Keys.RESOURCE_BY.of(kind, attribute));
+    return resource.getIndexKeysList().stream().anyMatch(key -> key.startsWith(prefix));
+  }
+
   /** Creates or replaces one. No other may have its {@code unique} term. */
   public void put(AccountChange change, ResourceRow resource, Term unique, List<Term> others) {
     ByteString id = resource.getIdBytes();

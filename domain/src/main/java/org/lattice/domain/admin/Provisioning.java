@@ -142,7 +142,7 @@ public final class Provisioning {
           if (old != null) {
             AccountRow.Builder row = change.guarded().get(old.getName()).toBuilder();
             setActive(row, false);
-            noteIfLeft(row, old);
+            noteIfLeft(change, old.getName(), row, old);
             change.put(old.getName(), row.clearResource());
             setActiveWhereLinked(change, old, false);
           }
@@ -186,7 +186,7 @@ public final class Provisioning {
     if (user.active() != null) {
       setActive(row, user.active());
     }
-    noteIfLeft(row, draft.next());
+    noteIfLeft(change, name, row, draft.next());
     AccountRow linked =
         identity == null ? setActiveWhereLinked(change, next.build(), user.active()) : null;
     boolean active = !(linked == null || row.hasIdentity() ? row.build() : linked).getDisabled();
@@ -266,10 +266,18 @@ public final class Provisioning {
     }
   }
 
-  /** An account may have no link, and it outlasts its user's record, through a restore too. */
-  private void noteIfLeft(AccountRow.Builder row, ResourceRow user) {
-    if (remembersLeavers() && AccountRows.hasLeft(row)) {
-      identities.apply(user).ifPresent(identity -> row.setLeftAs(identity.getSubject()));
+  /**
+   * An account may have no link, and it outlasts its user's record, through a restore too. Before
+   * format 5 only the index can keep the id, even one that an active user's record is losing.
+   */
+  private void noteIfLeft(
+      AccountChange change, String name, AccountRow.Builder row, ResourceRow user) {
+    Optional<String> subject = identities.apply(user).map(Identity::getSubject);
+    boolean hasLeft = AccountRows.hasLeft(row);
+    if (remembersLeavers() && hasLeft) {
+      subject.ifPresent(row::setLeftAs);
+    } else if (!remembersLeavers() && (hasLeft || !user.getLastExternalId().isEmpty())) {
+      subject.ifPresent(id -> Links.leaveWith(change, Links.withoutIssuer(id), name));
     }
   }
 

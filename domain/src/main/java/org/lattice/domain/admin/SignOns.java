@@ -32,6 +32,7 @@ import org.lattice.platform.Store;
 /** Accounts that are linked to people whom a provider knows. See journal/sign-on.md. */
 public final class SignOns {
   private static final int MOST_NAMESAKES = 16;
+  private static final String EXTERNAL_ID = "externalId";
 
   private final DomainAccess domain;
 
@@ -155,7 +156,7 @@ public final class SignOns {
           "The directory has deactivated the subject given for %s, as %s. Enable that account first."
               .formatted(name, former));
     }
-    Resources.Term subject = new Resources.Term("externalId", identity.getSubject());
+    Resources.Term subject = new Resources.Term(EXTERNAL_ID, identity.getSubject());
     if (!to.getResource().isEmpty()
         && !Resources.USERS.has(change, to.getResource(), subject)
         && !usersWith(subject).isEmpty()) {
@@ -174,12 +175,7 @@ public final class SignOns {
     if (holder != null) {
       return holder;
     }
-    List<String> users =
-        usersWith(new Resources.Term("externalId", identity.getSubject())).stream()
-            .flatMap(id -> Stream.ofNullable(Resources.USERS.find(change::read, id)))
-            .filter(user -> user.getJson().contains(identity.getSubject())) // Terms ignore case.
-            .map(ResourceRow::getName)
-            .toList();
+    List<String> users = accountsOfUsers(change, identity.getSubject());
     Stream<String> unlinked =
         users.stream().filter(name -> !change.guarded().get(name).hasIdentity());
     String last = Links.lastHolder(change, Links.withoutIssuer(identity.getSubject()));
@@ -190,6 +186,29 @@ public final class SignOns {
     return Stream.concat(unlinked, leaver)
         .min(Comparator.comparing(name -> hasLeft(change, name)))
         .orElse(null);
+  }
+
+  /** Whether a leaver's record has gone to someone else, and no other user has their id. */
+  private boolean wasReplaced(AccountChange change, String subject) {
+    String last = Links.lastHolder(change, Links.withoutIssuer(subject));
+    ResourceRow user =
+        last == null
+            ? null
+            : Resources.USERS.find(change::read, change.guarded().get(last).getResource());
+    if (user == null || !accountsOfUsers(change, subject).isEmpty()) {
+      return false;
+    }
+    String dropped = user.getLastExternalId();
+    return Resources.USERS.hasAttribute(user, EXTERNAL_ID)
+        || !(dropped.isEmpty() || dropped.equals(subject));
+  }
+
+  private List<String> accountsOfUsers(AccountChange change, String subject) {
+    return usersWith(new Resources.Term(EXTERNAL_ID, subject)).stream()
+        .flatMap(id -> Stream.ofNullable(Resources.USERS.find(change::read, id)))
+        .filter(user -> user.getJson().contains(subject)) // Terms ignore case.
+        .map(ResourceRow::getName)
+        .toList();
   }
 
   private static boolean hasLeft(AccountChange change, String name) {
@@ -218,7 +237,8 @@ public final class SignOns {
       return linked;
     }
     String former = formerAccount(change, person.identity());
-    if (former != null && hasLeft(change, former)) {
+    if ((former != null && hasLeft(change, former))
+        || wasReplaced(change, person.identity().getSubject())) {
       throw disabled();
     }
     String name = person.newAccount().get();

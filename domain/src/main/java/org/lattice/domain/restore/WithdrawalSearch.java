@@ -7,8 +7,10 @@ import com.google.common.collect.RangeSet;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.AccountFeed;
@@ -174,10 +176,18 @@ final class WithdrawalSearch {
     // Two logs that both began empty have only names in common.
     boolean related =
         old.epoch() == epoch || Restores.lieBetween(0, Math.max(index, old.end().getIndex()));
+    Map<String, String> ids = Links.idsWithoutIssuer(old.store());
     rows.forEach(
         "",
         (name, row) -> {
-          findAccount(name, row, related && shared.test(name), old.epoch(), found);
+          // Before format 5, only the index had a leaver's id.
+          boolean lacksId =
+              AccountRows.hasLeft(row)
+                  && row.getLeftAs().isEmpty()
+                  && !row.equals(backedUp.get(name));
+          AccountRow whole =
+              lacksId ? row.toBuilder().setLeftAs(ids.getOrDefault(name, "")).build() : row;
+          findAccount(name, whole, related && shared.test(name), old.epoch(), found);
           return true;
         });
     rows.forEachKnownToken(
