@@ -8,7 +8,7 @@
 
 **Fix.** A founder gives its map to an empty node only if it has a lease, or sees that map's root serve. Without a lease, that node could take part in no other shard anyway. Founders and the root's seats still get the map at once, since the root may need them before it can serve.
 
-**Test.** `OutlivedRestoreTest.soDoesItIfThatFounderHasADiskFromBeforeTheRestore`, which failed before.
+**Test.** `OutlivedRestoreTest.soDoesItIfThatFounderHasADiskFromBeforeTheRestore`, which failed before. On 03f1f214 the seed fails, and passes with this fix.
 
 **Cost.** While the root is down, an emptied node may wait for its map.
 
