@@ -375,7 +375,7 @@ test("the far lines of a long message follow someone who never pauses, and a jum
   });
   await aliceTypes(message.items.length, " done.");
   await aliceTypes(0, "Top ");
-  await bob.reads("Top a line");
+  await bob.editor(0).getByText("Top a line").waitFor();
   await bob.press("Control+End", "!");
   await expect.poll(() => message.text.slice(-8)).toBe("x done.!");
 });

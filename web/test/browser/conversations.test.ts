@@ -91,8 +91,11 @@ test("threads, inline replies, the summary and deleting", async () => {
   await alice.page.getByRole("img", { name: "Inline reply", exact: true }).click();
   await alice.type(" UTC.");
 
+  // That line, and then the banner, move the rows from under the pointer.
+  await alice.reads("Edited by");
   await alice.choose(4, "Pin as summary");
-  await bob.page.getByRole("button", { name: "Summary Last" }).waitFor();
+  for (const { page } of [alice, bob])
+    await page.getByRole("button", { name: "Summary Last" }).waitFor();
   await alice.choose(0, "Delete");
   await alice.button("Delete").click();
   await bob.sees("Seen too", "And again", "Which zone? UTC.", "Last");

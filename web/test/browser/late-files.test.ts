@@ -142,6 +142,8 @@ test("deleting a message leaves the uploads of its copy in a successor", async (
   await attachNamed(bob, "a");
   await bob.page.goto(`/#/${there.id}`);
   await bob.sees("Here", "There");
+  // The banner moves the rows from under the pointer.
+  await bob.reads("has continued this");
   await bob.choose(0, "Delete");
   await bob.button("Delete").click();
   await expect.poll(() => named(there)).toEqual(["", "There"]);

@@ -169,6 +169,7 @@ class Session {
     await saved(this.alice);
     this.bob.linked = true;
     await this.bob.reads("You are no longer in this conversation");
+    await this.bob.composer.waitFor({ state: "detached" });
     await this.heal();
     this.alice.edit((edits) => edits.setParticipant(BOB, "editor"));
     await this.bob.composer.waitFor();
