@@ -12,8 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -27,6 +26,9 @@ import org.lattice.relay.fault.LinkDelays;
 class HeldOrderTest extends CallStory {
   private static final int WRITES = 8;
   private static final int STEADY = 100;
+
+  /** At the author's domain. */
+  enum Fault { NONE, NEW_LEADER, RESTART }
 
   @Test
   void aSmallWriteDoesNotOvertakeALargeOne() {
@@ -227,21 +229,8 @@ class HeldOrderTest extends CallStory {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRemovalStaysBeforeWhatWasTypedAfter(boolean newLeader) {
-    // A new leader does not know which typing came first, and puts it all behind the removal.
-    assertThat(versionOfARemovalAmidTyping(newLeader)).isEqualTo(newLeader ? 4 : 44);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the order of first deltas is stored",
-      withExceptions = AssertionError.class)
-  void aNewLeaderKeepsEarlierTypingBeforeIt() {
-    assertThat(versionOfARemovalAmidTyping(true)).isEqualTo(44);
-  }
-
-  private long versionOfARemovalAmidTyping(boolean newLeader) {
+  @EnumSource
+  void aRemovalKeepsItsPlaceAmidTyping(Fault fault) {
     List<OpenConversation> editors = List.of(typist(), typist());
     federation.linkDown(A);
     federation.runFor(ofSeconds(10));
@@ -254,15 +243,42 @@ class HeldOrderTest extends CallStory {
     federation.runFor(ofSeconds(1));
     User.type(editors.getLast(), "s");
     federation.runFor(ofSeconds(1));
-    if (newLeader) {
-      federation.domain(B).leader().kill();
-      federation.runFor(ofSeconds(10));
-    }
+    strike(fault);
     federation.heal(A);
 
-    long version = version(write(BOB, "removal").apply(PAD, removal));
+    assertThat(version(write(BOB, "removal").apply(PAD, removal))).isEqualTo(44);
     federation.await("all is saved", ofSeconds(10), () -> alice.version() == 45);
-    return version;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEditorsRemovalStaysBehindTheInvitation(Fault fault) {
+    OpenConversation bob = typist();
+    federation.linkDown(A);
+    federation.runFor(ofSeconds(10));
+    User.type(bob, "k");
+    federation.runFor(ofSeconds(1));
+    Change invitation = invitation("cat@a.test");
+    var _ = write(BOB, "invitation").apply(PAD, invitation);
+    federation.runFor(ofSeconds(1));
+    bob.edit(editor -> editor.removeParticipant("cat@a.test"));
+    federation.runFor(ofSeconds(1));
+    strike(fault);
+    federation.heal(A);
+
+    assertThat(version(write(BOB, "invitation").apply(PAD, invitation))).isEqualTo(4);
+    federation.await("all is saved", ofSeconds(10), () -> alice.version() == 5);
+  }
+
+  private void strike(Fault fault) {
+    if (fault == Fault.NEW_LEADER) {
+      federation.domain(B).leader().kill();
+    } else if (fault == Fault.RESTART) {
+      federation.runFor(ofMinutes(2));
+      federation.domain(B).nodes().forEach(SimulatedNode::kill);
+      federation.domain(B).nodes().forEach(SimulatedNode::restart);
+    }
+    federation.runFor(ofSeconds(10));
   }
 
   @Test

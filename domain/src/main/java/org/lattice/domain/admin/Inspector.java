@@ -307,7 +307,8 @@ public final class Inspector {
     ConversationCopy copy = services.ledger().conversation(needed.conversation());
     Documents documents = services.ledger().documents();
     try {
-      if (!documents.advance(copy) || documents.of(copy).version() >= needed.version()) {
+      long version = Math.max(needed.version(), copy.ownChangeVersion());
+      if (!documents.advance(copy) || documents.of(copy).version() >= version) {
         result.complete(reader.apply(documents.of(copy)));
       }
     } catch (Documents.FailedCheck failure) {

@@ -163,8 +163,9 @@ final class Lines {
   }
 
   /** For a first delta that is about to leave: the writer that the host must save before it. */
-  @Nullable WriterId name(WriterProgress writer) {
-    SortedSet<WriterProgress> before = lines.get(Line.of(writer)).headSet(writer);
+  @Nullable WriterId name(WriterProgress writer, Delta first) {
+    SortedSet<WriterProgress> line = lines.get(Line.of(writer));
+    SortedSet<WriterProgress> before = isDeparture(first) ? line : line.headSet(writer);
     writer.place.follows = before.isEmpty() ? null : before.last().key.writer();
     return writer.place.follows;
   }

@@ -83,7 +83,7 @@ public final class Submitter {
       String conversation = writer.key.conversation();
       var sent =
           submission.addDeltasBuilder().setConversation(conversation).setDelta(delta.bytes());
-      WriterId follows = delta.number() == 1 ? lines.name(writer) : null;
+      WriterId follows = delta.number() == 1 ? lines.name(writer, delta) : null;
       if (follows != null) {
         sent.setFollows(follows.id());
       }
@@ -133,7 +133,9 @@ public final class Submitter {
   public void hurry(ConversationCopy copy, Delta delta) {
     WriterProgress writer = progress(copy.id(), delta.writer());
     waits.begin(delta.writer().id() + delta.number());
-    lineUp(writer, delta);
+    if (copy.outbox().count(delta.writer()) == 0) {
+      lineUp(writer, delta);
+    }
     boolean next =
         writer.sent == 0
             ? copy.outbox().lastNumber(delta.writer()) == 0
@@ -150,21 +152,24 @@ public final class Submitter {
     }
   }
 
-  /**
-   * A new leader finds an outbox, which has only the order of first deltas. It puts changes of
-   * people as early as they can be, so that what is written after a removal stays behind it.
-   */
+  /** The log has decided on a hurried first delta. A late repeat of a saved one is not held. */
+  public void decided(ConversationCopy copy, WriterId id) {
+    WriterProgress writer = writers.get(new WriterProgress.Key(copy.id(), id));
+    if (writer != null && copy.outbox().find(id, 1) == null) {
+      leaveLine(writer, false);
+      wakeOthers(copy.id());
+    }
+  }
+
+  /** A new leader finds an outbox. */
   public void found(ConversationCopy copy) {
     Outbox outbox = copy.outbox();
-    List<WriterId> ids = List.copyOf(outbox.writers());
-    for (WriterId id : ids) {
-      WriterProgress writer = progress(copy.id(), id);
-      lineUp(writer, outbox.find(id, 1));
-      outbox.after(id, 1).stream()
-          .filter(Lines::changesPeople)
-          .forEach(change -> lines.held(writer, outbox, change.number()));
+    for (Delta delta : outbox.inOrder()) {
+      WriterProgress writer = progress(copy.id(), delta.writer());
+      lineUp(writer, delta);
+      lines.held(writer, outbox, delta.number());
     }
-    ids.forEach(id -> held(copy, id));
+    List.copyOf(outbox.writers()).forEach(id -> held(copy, id));
   }
 
   public void held(ConversationCopy copy, WriterId id) {
@@ -196,8 +201,7 @@ public final class Submitter {
       writer.attempts = 0;
       writer.waitingSinceNanos = term.loop().nanos();
       if (last == 0 && writer.sent == number) {
-        writers.remove(writer.key, writer);
-        lines.forget(writer, _ -> true);
+        remove(writer);
       } else if (last > writer.sent) {
         send(writer);
       }
@@ -328,7 +332,8 @@ public final class Submitter {
     WriterId id = writer.key.writer();
     // A host that has not answered may only be slow, so it is first sent just a few again.
     long window = writer.attempts > 0 ? LIVE_RUN : WINDOW_DELTAS;
-    long windowEnd = outbox.lastNumber(id) - outbox.count(id) + window;
+    // In a stopped copy no answer would move the window on.
+    long windowEnd = isStopped(writer) ? Long.MAX_VALUE : outbox.lastNumber(id) - outbox.count(id) + window;
     List<Delta> unsent = new ArrayList<>();
     for (Delta delta : outbox.after(id, writer.sent)) {
       if (unsent.size() == limit || delta.number() > windowEnd || mustWait(writer, delta)) {
@@ -388,8 +393,11 @@ public final class Submitter {
 
   /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
   private boolean isUnheard(WriterProgress writer) {
-    return writer.attempts > 0
-        && term.ledger().conversation(writer.key.conversation()).stop() != null;
+    return writer.attempts > 0 && isStopped(writer);
+  }
+
+  private boolean isStopped(WriterProgress writer) {
+    return term.ledger().conversation(writer.key.conversation()).stop() != null;
   }
 
   private boolean hasHadItsTurn(WriterProgress writer) {
@@ -446,9 +454,10 @@ public final class Submitter {
           && !backlog.contains(writer)
           && !awaitingCredit.contains(writer)) {
         writer.attempts += writer.mostSent > 0 ? 1 : 0;
+        long tried = writer.mostSent;
         startAgain(writer);
         if (isUnheard(writer)) {
-          lines.forget(writer, _ -> true);
+          lines.forget(writer, number -> number <= tried);
           sendFromFirst(lines.pass(writer));
           wakeOthers(writer.key.conversation());
         }
@@ -459,8 +468,7 @@ public final class Submitter {
 
   private void startAgain(WriterProgress writer) {
     if (outbox(writer).count(writer.key.writer()) == 0) {
-      writers.remove(writer.key, writer);
-      lines.forget(writer, _ -> true);
+      remove(writer);
       leaveLine(writer, false);
       return;
     }
@@ -468,6 +476,14 @@ public final class Submitter {
     writer.waitingSinceNanos = term.loop().nanos();
     retry.roughlyWithin(PATIENCE_NANOS);
     send(writer);
+  }
+
+  private void remove(WriterProgress writer) {
+    writers.remove(writer.key, writer);
+    awaitingOthers.remove(writer);
+    awaitingCredit.remove(writer);
+    backlog.remove(writer);
+    lines.forget(writer, _ -> true);
   }
 
   private Outbox outbox(WriterProgress writer) {

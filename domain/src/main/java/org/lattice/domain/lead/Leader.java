@@ -18,6 +18,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.Refusals;
@@ -256,11 +257,13 @@ public final class Leader implements Ledger.Listener {
       term.rounds().add(command);
       return;
     }
-    term.rounds().addUnhurried(command, null);
     ConversationCopy copy = ledger.conversation(command.getConversation());
     Delta delta = Stored.delta(command.getHold().getDelta());
+    Submitter submitter = home().host(copy.host()).submitter();
+    term.rounds()
+        .addUnhurried(command, delta.number() == 1 ? () -> submitter.decided(copy, delta.writer()) : null);
     if (ledger.refusals().covering(copy, delta) == null) {
-      home().host(copy.host()).submitter().hurry(copy, delta);
+      submitter.hurry(copy, delta);
     }
   }
 

@@ -142,8 +142,12 @@ final class Appending {
           copy.exactFromVersion = version;
         }
         copy.lastOwnDeltas.add(version, delta);
+        int changes = copy.outbox.changes().size();
         for (Delta displaced : copy.outbox.saved(delta)) {
           ledger.refusals().keepText(copy, displaced, DISPLACED, copy.timeMillis);
+        }
+        if (copy.outbox.changes().size() < changes) {
+          copy.ownChangeVersion = version;
         }
       }
     }

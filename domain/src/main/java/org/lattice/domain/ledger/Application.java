@@ -17,6 +17,9 @@ import org.lattice.protocol.proto.FederationProto;
  * flushed. The commands that change no history are decided here.
  */
 final class Application {
+  /** A log entry has room for fewer commands than these bits can count. */
+  private static final int HOLD_BITS = 20;
+
   private final Effects effects;
   private final Ledger ledger;
   private final ConversationCopy copy;
@@ -24,6 +27,7 @@ final class Application {
   private final long roundMillis;
   private @Nullable Ordering ordering;
   private @Nullable Appending appending;
+  private int holds;
 
   Application(Ledger ledger, ConversationCopy copy, long index, Round round) {
     this.effects = new Effects(ledger, copy, index, round);
@@ -94,7 +98,7 @@ final class Application {
     long last = copy.outbox.lastNumber(writer);
     if (last == 0 ? OwnDeltas.continues(ledger, copy, hold, delta) : delta.number() == last + 1) {
       effects.touch();
-      copy.outbox.add(delta, effects.format >= 5 ? effects.index : 0);
+      copy.outbox.add(delta, (effects.index << HOLD_BITS) + holds++, effects.format >= 5);
       ledger.meet(copy.host());
       effects.announce(listener -> listener.held(copy, writer));
     }

@@ -73,6 +73,8 @@ public final class ConversationCopy {
   /** So must those from the version that answered a held delta, whatever their time. Or 0. */
   long exactFromVersion;
 
+  long ownChangeVersion;
+
   // What the store has of it.
   int storedFormat = ROW_FORMAT;
   long storedIndex;
@@ -313,6 +315,14 @@ public final class ConversationCopy {
     }
     return version.entry().keyTimeMillis() < exactFromMillis
         && (exactFromVersion == 0 || version.number() < exactFromVersion);
+  }
+
+  /**
+   * The version at which a change of people last left the outbox, or 0 since the copy was loaded.
+   * Beside an older document, the outbox would hide that change.
+   */
+  public long ownChangeVersion() {
+    return ownChangeVersion;
   }
 
   boolean dirty() {

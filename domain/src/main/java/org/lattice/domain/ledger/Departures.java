@@ -70,19 +70,15 @@ public final class Departures {
 
   private static Map<String, Role> rolesOnceSaved(Outbox outbox, Roster roster) {
     Map<String, Role> roles = new HashMap<>(roster.participants());
-    for (WriterId writer : outbox.writers()) {
-      for (Delta held : outbox.after(writer, 0)) {
+    for (Delta held : outbox.changes()) {
         for (Op op : held.ops()) {
-          Role actor = roles.get(writer.author());
+          Role actor = roles.get(held.writer().author());
           if (op instanceof Op.SetParticipant(String address, Role role)
               && mayManage(actor, roles.get(address))
               && mayManage(actor, role)) {
             roles.put(address, role);
-          }
-        }
-      }
-    }
-    return roles;
+}}}
+ return roles;
   }
 
   private static boolean isDisabled(Ledger ledger, ConversationCopy copy, String address) {

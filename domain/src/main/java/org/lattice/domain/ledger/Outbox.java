@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Collections2;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -13,12 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.platform.Store;
 
@@ -31,6 +35,12 @@ import org.lattice.platform.Store;
  * last link is kept, by which {@link OwnDeltas} can tell the real ones there and put them back.
  */
 public final class Outbox {
+  private static final Comparator<Held> ORDER =
+      Comparator.comparingLong(Held::place)
+          .thenComparing(held -> held.delta.writer().author())
+          .thenComparingLong(held -> held.delta.writer().id())
+          .thenComparingLong(held -> held.delta.number());
+
   private final String conversation;
   private final String host;
   private final OutboxShares shares;
@@ -42,17 +52,20 @@ public final class Outbox {
 
   private long bytes;
 
+  /** Those that set or remove a participant, in the order of holding. */
+  private final SortedSet<Held> changes = new TreeSet<>(ORDER);
+
+  /** {@code place} grows in the order of holding, and is 0 if that is not known. */
+  private record Held(Delta delta, long place, boolean storesPlace) {}
+
   private static final class HeldRun {
     /** By number. */
-    final TreeMap<Long, Delta> deltas = new TreeMap<>();
-
-    /** The log index that held the writer's first delta, or 0 if that is not known. */
-    final long heldAt;
+    final TreeMap<Long, Held> deltas = new TreeMap<>();
 
     long storedNumber;
 
-    HeldRun(long heldAt) {
-      this.heldAt = heldAt;
+    Held first() {
+      return deltas.firstEntry().getValue();
     }
   }
 
@@ -70,9 +83,22 @@ public final class Outbox {
     return bytes;
   }
 
-  /** Those whose first delta is here are in the order in which that was held. */
   public Set<WriterId> writers() {
     return runs.keySet();
+  }
+
+  /** Every delta, in the order of holding. */
+  public List<Delta> inOrder() {
+    return runs.values().stream()
+        .flatMap(run -> run.deltas.values().stream())
+        .sorted(Comparator.comparingLong(Held::place))
+        .map(Held::delta)
+        .toList();
+  }
+
+  /** The deltas that set or remove a participant, in the order of holding. */
+  public Collection<Delta> changes() {
+    return Collections2.transform(changes, Held::delta);
   }
 
   public int count(WriterId writer) {
@@ -83,7 +109,7 @@ public final class Outbox {
   /** The writer's deltas after a number, in order. */
   public Collection<Delta> after(WriterId writer, long number) {
     HeldRun run = runs.get(writer);
-    return run == null ? List.of() : run.deltas.tailMap(number, false).values();
+    return run == null ? List.of() : Collections2.transform(run.deltas.tailMap(number, false).values(), Held::delta);
   }
 
   /** 0 if the writer has nothing here. */
@@ -94,26 +120,32 @@ public final class Outbox {
 
   public @Nullable Delta find(WriterId writer, long number) {
     HeldRun run = runs.get(writer);
-    return run == null ? null : run.deltas.get(number);
+    Held held = run == null ? null : run.deltas.get(number);
+    return held == null ? null : held.delta;
   }
 
   /** The authors of the removals of a participant that are held here. */
   public Set<String> removersOf(String address) {
-    return authorsOf(new Op.RemoveParticipant(address)::equals);
-  }
-
-  /** The authors of the roles for a participant that are held here. */
-  public Set<String> settersOf(String address) {
-    return authorsOf(op -> op instanceof Op.SetParticipant set && set.address().equals(address));
-  }
-
-  private Set<String> authorsOf(Predicate<Op> sought) {
-    return writers().stream()
-        .filter(
-            writer ->
-                after(writer, 0).stream().flatMap(delta -> delta.ops().stream()).anyMatch(sought))
-        .map(WriterId::author)
+    var removal = new Op.RemoveParticipant(address);
+    return changes().stream()
+        .filter(delta -> delta.ops().contains(removal))
+        .map(delta -> delta.writer().author())
         .collect(toSet());
+  }
+
+  /** The last role for a participant that an author has held here, if there is one. */
+  public @Nullable Role roleGiven(String author, String address) {
+    Role given = null;
+    for (Delta delta : changes()) {
+      if (delta.writer().author().equals(author)) {
+        for (Op op : delta.ops()) {
+          if (op instanceof Op.SetParticipant set && set.address().equals(address)) {
+            given = set.role();
+          }
+        }
+      }
+    }
+    return given;
   }
 
   /** Whether the author's deltas here weigh less than this. */
@@ -121,8 +153,8 @@ public final class Outbox {
     long left = weight;
     for (var run : runs.entrySet()) {
       if (run.getKey().author().equals(author)) {
-        for (Delta delta : run.getValue().deltas.values()) {
-          left -= OutboxShares.weight(delta);
+        for (Held held : run.getValue().deltas.values()) {
+          left -= OutboxShares.weight(held.delta);
           if (left <= 0) {
             return false;
           }
@@ -132,18 +164,23 @@ public final class Outbox {
     return left > 0;
   }
 
-  void add(Delta delta, long index) {
-    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun(delta.number() == 1 ? index : 0))
-        .deltas
-        .put(delta.number(), delta);
+  void add(Delta delta, long place, boolean storesPlace) {
+    var held = new Held(delta, place, storesPlace);
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).deltas.put(delta.number(), held);
+    for (Op op : delta.ops()) {
+      if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
+        changes.add(held);
+        break;
+      }
+    }
     bytes += delta.bytes().size();
     shares.added(host, delta);
   }
 
   /** Returns a delta that has left, as its writer's first. */
   void putBack(Delta delta) {
-    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun(0)).storedNumber = 0;
-    add(delta, 0);
+    runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).storedNumber = 0;
+    add(delta, 0, false);
   }
 
   /**
@@ -155,7 +192,7 @@ public final class Outbox {
     if (run == null || entered.number() < run.deltas.firstKey()) {
       return List.of();
     }
-    Delta first = run.deltas.firstEntry().getValue();
+    Delta first = run.first().delta;
     if (!first.equals(entered)) {
       return refused(entered.writer(), first.number());
     }
@@ -167,7 +204,7 @@ public final class Outbox {
   boolean leftLast(Store store, Delta delta) {
     HeldRun run = runs.get(delta.writer());
     if (run != null) {
-      return OwnDeltas.follows(run.deltas.firstEntry().getValue(), delta);
+      return OwnDeltas.follows(run.first().delta, delta);
     }
     Supplier<ByteString> link = links.get(delta.writer());
     return Arrays.equals(
@@ -189,13 +226,13 @@ public final class Outbox {
         Keys.end(prefix),
         (_, value) -> {
           Delta delta = Stored.delta(Stored.wrap(value));
-          byte[] index = delta.number() == 1 ? store.get(heldAtKey(delta)) : null;
-          add(delta, index == null ? 0 : Longs.fromByteArray(index));
+          byte[] place = store.get(placeKey(delta));
+          add(delta, place == null ? 0 : Longs.fromByteArray(place), place != null);
           return true;
         });
     runs.entrySet().stream()
         .map(Map.Entry::copyOf)
-        .sorted(Comparator.comparingLong(run -> run.getValue().heldAt))
+        .sorted(Comparator.comparingLong(run -> run.getValue().first().place))
         .toList()
         .forEach(run -> runs.putLast(run.getKey(), run.getValue()));
     runs.values().forEach(run -> run.storedNumber = run.deltas.lastKey());
@@ -208,10 +245,10 @@ public final class Outbox {
         (writer, link) -> batch.put(Keys.LINK.of(conversation, writer), link.get().toByteArray()));
     links.clear();
     for (HeldRun run : runs.values()) {
-      for (Delta delta : run.deltas.tailMap(run.storedNumber, false).values()) {
-        batch.put(key(delta), delta.bytes().toByteArray());
-        if (delta.number() == 1 && run.heldAt > 0) {
-          batch.put(heldAtKey(delta), Longs.toByteArray(run.heldAt));
+      for (Held held : run.deltas.tailMap(run.storedNumber, false).values()) {
+        batch.put(key(held.delta), held.delta.bytes().toByteArray());
+        if (held.storesPlace) {
+          batch.put(placeKey(held.delta), Longs.toByteArray(held.place));
         }
       }
       run.storedNumber = run.deltas.lastKey();
@@ -225,15 +262,17 @@ public final class Outbox {
     }
     List<Delta> removed = new ArrayList<>();
     var deltas = (fromFront ? run.deltas : run.deltas.reversed()).sequencedValues();
-    while (!deltas.isEmpty() && answered.test(deltas.getFirst())) {
-      Delta delta = deltas.removeFirst();
+    while (!deltas.isEmpty() && answered.test(deltas.getFirst().delta)) {
+      Held held = deltas.removeFirst();
+      Delta delta = held.delta;
+      changes.remove(held);
       removed.add(delta);
       bytes -= delta.bytes().size();
       shares.removed(host, delta);
       if (delta.number() <= run.storedNumber) {
         answeredRows.add(key(delta));
-        if (delta.number() == 1 && run.heldAt > 0) {
-          answeredRows.add(heldAtKey(delta));
+        if (held.storesPlace) {
+          answeredRows.add(placeKey(delta));
         }
       }
     }
@@ -245,8 +284,8 @@ public final class Outbox {
     return removed;
   }
 
-  private byte[] heldAtKey(Delta first) {
-    return Keys.HELD_AT.of(conversation, first.writer());
+  private byte[] placeKey(Delta delta) {
+    return Keys.HELD_AT.of(conversation, delta.writer(), delta.number());
   }
 
   private byte[] key(Delta delta) {

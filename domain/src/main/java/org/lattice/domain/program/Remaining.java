@@ -41,11 +41,7 @@ final class Remaining {
                         || ledger.invitations().standing(address) != Standing.PRESENT));
     EndedRoles.forEachWaiting(ledger, copy.id(), left::lower);
     Map<String, Role> roles = new HashMap<>(document.participants());
-    for (WriterId writer : copy.outbox().writers()) {
-      for (Delta held : copy.outbox().after(writer, 0)) {
-        left.heed(document, roles, held);
-      }
-    }
+    copy.outbox().changes().forEach(held -> left.heed(document, roles, held));
     return left.people;
   }
 

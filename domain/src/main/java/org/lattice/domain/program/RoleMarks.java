@@ -2,6 +2,7 @@ package org.lattice.domain.program;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -40,8 +41,11 @@ final class RoleMarks {
     return ledger.format() >= FIRST_FORMAT
         && RoleChangeMark.fits(document)
         && first instanceof Op.SetParticipant(String address, Role role)
-        && document.role(address) != null
-        && (document.role(address) != role || outbox.settersOf(address).contains(author))
+        && isChange(outbox.roleGiven(author, address), document.role(address), role)
         && !outbox.removersOf(address).contains(author);
+  }
+
+  private static boolean isChange(@Nullable Role held, @Nullable Role listed, Role role) {
+    return listed == null ? held != null && held != role : held != null || listed != role;
   }
 }

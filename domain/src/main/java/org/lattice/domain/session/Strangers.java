@@ -19,6 +19,7 @@ import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.InvitationCounts;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Outbox;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.PeopleProto.Inviting;
@@ -100,12 +101,16 @@ public final class Strangers {
 
   /** Lowering someone's role, or handing on a conversation as one leaves, is always possible. */
   private boolean isRetreat(Conversation document, Op.SetParticipant set, Delta delta) {
-    Role present = document.role(set.address());
-    Set<String> removers = ledger.conversation(document.id()).outbox().removersOf(set.address());
-    return present != null
-        && !removers.contains(delta.writer().author())
-        && (set.role().compareTo(present) < 0
-            || delta.ops().getLast().equals(new Op.RemoveParticipant(delta.writer().author())));
+    Outbox outbox = ledger.conversation(document.id()).outbox();
+    String author = delta.writer().author();
+    Role listed = document.role(set.address());
+    if (listed == null || outbox.removersOf(set.address()).contains(author)) {
+      return false;
+    }
+    Role held = outbox.roleGiven(author, set.address());
+    return set.role().compareTo(listed) < 0
+        || (held != null && set.role().compareTo(held) < 0)
+        || delta.ops().getLast().equals(new Op.RemoveParticipant(author));
   }
 
   /** For one writer's deltas, in order. */
