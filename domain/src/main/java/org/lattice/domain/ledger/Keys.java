@@ -132,7 +132,8 @@ public enum Keys {
   /** Conversation, author, writer, number: a delta. */
   OUTBOX('o', Owner.CONVERSATION),
   /**
-   * Conversation, author, writer whose first delta is in the outbox: the log index that held it.
+   * Conversation, author, writer, number of a delta in the outbox: its place in the order of
+   * holding.
    */
   HELD_AT(',', Owner.CONVERSATION),
   /** Domain that shares a conversation with us: nothing. */
