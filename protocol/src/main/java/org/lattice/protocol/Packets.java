@@ -14,6 +14,7 @@ public final class Packets {
   public static boolean isOversized(Packet packet) {
     long items =
         (long) packet.getRefusalsCount()
+            + packet.getReceiptsCount()
             + packet.getWantsCount()
             + packet.getSegmentsCount()
             + packet.getHeadsCount()

@@ -85,6 +85,10 @@ final class Lines {
     hostKeepsOrder = keeps;
   }
 
+  boolean hostKeepsOrder() {
+    return hostKeepsOrder;
+  }
+
   void join(WriterProgress writer, Delta first, boolean small) {
     if (writer.place.ticket == 0) {
       writer.place.ticket = ++tickets;

@@ -27,6 +27,7 @@ import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.FederationProto.Packet;
+import org.lattice.protocol.proto.FederationProto.Receipt;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.proto.FederationProto.Traffic;
@@ -87,6 +88,7 @@ public final class Submitter {
       if (follows != null) {
         sent.setFollows(follows.id());
       }
+      sent.setAsks(writer.attempts > 0 && delta.number() > writer.passed && isStopped(writer));
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
@@ -265,6 +267,21 @@ public final class Submitter {
     return true;
   }
 
+  public void receipt(Receipt receipt) {
+    var id = new WriterId(receipt.getAuthor(), receipt.getWriter());
+    WriterProgress writer = writers.get(new WriterProgress.Key(receipt.getConversation(), id));
+    if (writer != null && isStopped(writer)) {
+      pass(writer, receipt.getNumber());
+    }
+  }
+
+  private void pass(WriterProgress writer, long last) {
+    writer.passed = last;
+    lines.forget(writer, number -> number <= last);
+    sendFromFirst(lines.pass(writer));
+    wakeOthers(writer.key.conversation());
+  }
+
   /** Sends everything again. */
   public void connected() {
     lines.hostKeepsOrder(false);
@@ -333,7 +350,8 @@ public final class Submitter {
     // A host that has not answered may only be slow, so it is first sent just a few again.
     long window = writer.attempts > 0 ? LIVE_RUN : WINDOW_DELTAS;
     // In a stopped copy no answer would move the window on.
-    long windowEnd = isStopped(writer) ? Long.MAX_VALUE : outbox.lastNumber(id) - outbox.count(id) + window;
+    long windowEnd =
+        isStopped(writer) ? Long.MAX_VALUE : outbox.lastNumber(id) - outbox.count(id) + window;
     List<Delta> unsent = new ArrayList<>();
     for (Delta delta : outbox.after(id, writer.sent)) {
       if (unsent.size() == limit || delta.number() > windowEnd || mustWait(writer, delta)) {
@@ -391,17 +409,13 @@ public final class Submitter {
     return false;
   }
 
-  /** A stopped copy takes no history, so nothing tells it that the host has saved a delta. */
-  private boolean isUnheard(WriterProgress writer) {
-    return writer.attempts > 0 && isStopped(writer);
-  }
-
+  /** A stopped copy takes no history, so its outbox keeps what the host has saved. */
   private boolean isStopped(WriterProgress writer) {
     return term.ledger().conversation(writer.key.conversation()).stop() != null;
   }
 
   private boolean hasHadItsTurn(WriterProgress writer) {
-    return isUnheard(writer) && writer.mostSent >= outbox(writer).lastNumber(writer.key.writer());
+    return isStopped(writer) && writer.passed >= outbox(writer).lastNumber(writer.key.writer());
   }
 
   private void sendLive(WriterProgress writer, Delta delta) {
@@ -456,10 +470,9 @@ public final class Submitter {
         writer.attempts += writer.mostSent > 0 ? 1 : 0;
         long tried = writer.mostSent;
         startAgain(writer);
-        if (isUnheard(writer)) {
-          lines.forget(writer, number -> number <= tried);
-          sendFromFirst(lines.pass(writer));
-          wakeOthers(writer.key.conversation());
+        // An earlier release gives no receipts, so one try counts as a turn.
+        if (tried > 0 && !lines.hostKeepsOrder() && isStopped(writer)) {
+          pass(writer, tried);
         }
       }
     }

@@ -9,6 +9,9 @@ final class WriterProgress {
   long sent;
   long mostSent;
 
+  /** In a stopped copy: the number up to which nothing need wait for its deltas. */
+  long passed;
+
   /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
   long hurriedFirst;
 

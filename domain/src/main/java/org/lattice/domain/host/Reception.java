@@ -113,7 +113,22 @@ public final class Reception implements Ledger.Listener {
       SubmittedDelta sent = submission.getDeltas(i);
       WriterId follows =
           sent.hasFollows() ? new WriterId(delta.writer().author(), sent.getFollows()) : null;
-      intake.offer(copy, delta, proofs.get(i), backlog, follows);
+      boolean taken = intake.offer(copy, delta, proofs.get(i), backlog, follows) != null;
+      if (taken && sent.getAsks() && !backlog) {
+        sendReceipt(link, copy, delta.writer());
+      }
+    }
+  }
+
+  private void sendReceipt(PeerChannel link, ConversationCopy copy, WriterId writer) {
+    long saved = term.ledger().documents().of(copy).lastNumber(writer);
+    if (saved > 0) {
+      link.out()
+          .addReceiptsBuilder()
+          .setConversation(copy.id())
+          .setAuthor(writer.author())
+          .setWriter(writer.id())
+          .setNumber(saved);
     }
   }
 
@@ -145,7 +160,8 @@ public final class Reception implements Ledger.Listener {
       Delta delta = deltas.get(i);
       String id = submission.getDeltas(i).getConversation();
       Intake.WriterQueue queue = intake.find(link.peer(), id, delta.writer());
-      if ((queue == null || delta.number() > queue.received()) && term.ledger().holds(id)) {
+      boolean known = queue != null && delta.number() <= queue.received();
+      if ((!known || submission.getDeltas(i).getAsks()) && term.ledger().holds(id)) {
         return false;
       }
     }

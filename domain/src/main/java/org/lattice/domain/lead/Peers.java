@@ -326,6 +326,7 @@ final class Peers implements Outside, Links.Handler {
     if (packet.getKeepsOrder()) {
       host.submitter().hostKeepsOrder();
     }
+    packet.getReceiptsList().forEach(host.submitter()::receipt);
     for (Refusal refusal : packet.getRefusalsList()) {
       if (!host.submitter().refused(refusal)) {
         break;
