@@ -15,4 +15,4 @@
 
 **Cost.** A change of people just after typing leaves a round trip later. Each held keystroke takes an entry in a map.
 
-**What remains.** Only the order of first deltas is stored. So a new leader puts changes of people as early as they can be: nothing that was written after a removal overtakes it, but a farewell may come too late. `HeldOrderTest.aNewLeaderKeepsEarlierTypingBeforeIt` is expected to fail.
+**What remained.** Only the order of first deltas was stored, so a new leader guessed the rest. I believed that its guess was safe for removals, and [it was not](120-the-order-of-held-writes.md).

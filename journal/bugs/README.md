@@ -564,6 +564,10 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 119.5 | [After a change of issuer, an active user could not be linked again](119.5-former-account-barred-a-link.md) |
 | 119.7 | [Three kinds of user who were deactivated before sign-on was set up can sign on](119.7-some-leavers-still-sign-on.md) |
 | 119.8 | [After a restore under a fast clock, a delayed invitation gets past a block](119.8-late-invitation-after-a-fast-clock.md) |
+| 120, 121, 123 | [Held writes lost their order after a new leader, and in stopped copies](120-the-order-of-held-writes.md) |
+| 120.5 | [One's own new mention brings back another's deleted one (open)](120.5-a-deleted-mention-returns.md) |
+| 125.1 | [An emptied message stayed if its page closed during a write to the disk](125.1-an-empty-message-outlives-its-page.md) |
+| 129.1 | [After archiving, the focus went to the inbox's tab instead of the next row](129.1-focus-after-an-archived-row.md) |
 | Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |

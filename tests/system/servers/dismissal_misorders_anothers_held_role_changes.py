@@ -1,4 +1,4 @@
-"""An owner's dismissal picks the wrong heir, since it takes another's held role changes out of order.
+"""A dismissal picks the wrong heir, since it takes another's held role changes out of order.
 
 Bob is the only owner, and has not written. While the host is down Cat, an editor of his domain,
 types, makes Dan, the creator, a reader over HTTP, and makes him an editor again in her editor.
@@ -37,14 +37,16 @@ def story(rig: Rig) -> str | None:
         hold(socket, editor.post("One moment"))
     said = beta.ask("cat", "PUT", people + "dan@alpha.test?wait=0", {"role": "reader"}, "down")
     need(said[0] == 202, str(said))
-    hold(socket, editor.submit({"set_participant": {"address": "dan@alpha.test", "role": "EDITOR"}}))
+    raised = {"address": "dan@alpha.test", "role": "EDITOR"}
+    hold(socket, editor.submit({"set_participant": raised}))
 
     def leave() -> int:
         return beta.ask("bob", "DELETE", people + "bob@beta.test?wait=0", None, "out")[0]
 
     need(leave() == 202, "the departure was not held")
     rig.relay.start()
-    until("all is answered", lambda: leave() == 200 and pad not in str(beta.ask("cat", "GET", "/held")))
+    until("all is answered",
+          lambda: leave() == 200 and pad not in str(beta.ask("cat", "GET", "/held")))
     roles = {it["address"][:3]: it["role"] for it in beta.save("cat", "GET", path)["participants"]}
     return None if roles == {"cat": "editor", "dan": "owner"} else f"they end as {roles}"
 

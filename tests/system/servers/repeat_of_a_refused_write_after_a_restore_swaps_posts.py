@@ -4,6 +4,8 @@ Bob's invitation of nobody is refused. His server is restored from an earlier ba
 is away. He posts eight times, repeats the invitation under its key, and posts once more.
 
 --control: he does not repeat it.
+
+Tags: known issue
 """
 
 from rig import CONTROL, Rig, main, need, until

@@ -54,7 +54,8 @@ def story(rig: Rig) -> str | None:
 
     hears.clear()
     need(send("editor", 0) == 202, "the invitation was not held")
-    until("the host has it", lambda: {"address": "dan@alpha.test", "role": "editor"}.items() <= next(
+    invited = {"address": "dan@alpha.test", "role": "editor"}
+    until("the host has it", lambda: invited.items() <= next(
         (one for one in alpha.ask("ann", "GET", path)[1]["participants"]
          if one["address"] == "dan@alpha.test"), {}).items())
     alpha.save("ann", "DELETE", dan)

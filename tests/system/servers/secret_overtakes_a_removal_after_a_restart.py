@@ -1,7 +1,8 @@
-"""What is typed after a removal is saved before it, if an invitation follows and the leader changes.
+"""What is typed after a removal is saved before it, if an invitation and a restart follow.
 
 While the host is away, Bob types, and removes Cat over HTTP. He then types a secret, and invites
-Dan in his editor. Each is answered as held before the next. His server restarts. Cat must not get the secret.
+Dan in his editor. Each is answered as held before the next. His server restarts.
+Cat must not get the secret.
 
 --control: no restart. --no-invitation: Dan is not invited.
 --stays: Bob invites Dan over HTTP and removes him in the editor. Dan must end up outside.
@@ -59,7 +60,8 @@ def story(rig: Rig) -> str | None:
         write("DELETE", "participants/cat@alpha.test")
         edit(editor.post("SECRET"))
         if "--no-invitation" not in sys.argv:
-            edit(editor.submit({"set_participant": {"address": "dan@alpha.test", "role": "EDITOR"}}))
+            invited = {"address": "dan@alpha.test", "role": "EDITOR"}
+            edit(editor.submit({"set_participant": invited}))
     if not CONTROL:
         beta.stop()
         beta.start()

@@ -36,7 +36,8 @@ def story(rig: Rig) -> str | None:
         socket.send(editor.post(f"key {key}"))
         time.sleep(0.4)
     leaves = "--leave" in sys.argv
-    socket.send(editor.submit({"remove_participant": "bob@beta.test" if leaves else "cat@alpha.test"}))
+    socket.send(
+        editor.submit({"remove_participant": "bob@beta.test" if leaves else "cat@alpha.test"}))
 
     def taken() -> bool:
         socket.expect("refused", 0.2)
@@ -45,7 +46,8 @@ def story(rig: Rig) -> str | None:
 
     until("the removal is held", taken)
     if leaves:
-        gone = within(40, lambda: "bob@" not in str(alpha.save("ann", "GET", path + "/participants")))
+        gone = within(
+            40, lambda: "bob@" not in str(alpha.save("ann", "GET", path + "/participants")))
         return None if gone else f"he is still in, and the host has {alpha.read('ann', pad)}"
     answer = beta.ask("bob", "POST", f"{path}/messages?wait=0", {"text": "SECRET"}, "key")
     need(answer[0] in (201, 202), str(answer))

@@ -1,11 +1,12 @@
-"""In a stopped copy, text overtakes the removal that was held before it, if the host says "not now".
+"""In a stopped copy, text overtakes a removal that was held before it, if the host says "not now".
 
 A conversation is stopped at Beta, which has removed Gamma's root. Its host is restored from a
 new backup, and waits for Gamma. Bob removes Cat, and then types a secret in his open editor. Both
 are held. The host's operator ends the recovery. The removal should be saved first.
 Each writer repeats by its own timer, so six conversations are tried, at different moments.
 
---control: the copies are not stopped. --leave: Bob posts and then leaves, and the post should be saved.
+--control: the copies are not stopped.
+--leave: Bob posts and then leaves, and the post should be saved.
 """
 
 import sys

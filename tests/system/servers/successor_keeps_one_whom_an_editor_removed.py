@@ -26,7 +26,8 @@ def story(rig: Rig) -> str | None:
     beta.save("bob", "GET", f"{path}?version={version}")
     alpha.stop()
     time.sleep(15)
-    socket, editor = Socket(beta.nodes[0], beta.tokens["cat"]), Writer("cat@beta.test", conversation)
+    socket, editor = Socket(
+        beta.nodes[0], beta.tokens["cat"]), Writer("cat@beta.test", conversation)
 
     def edit(delta: dict) -> None:
         socket.heard.clear()
@@ -42,7 +43,8 @@ def story(rig: Rig) -> str | None:
     successor = beta.save("cat", "POST", path + "/successor", {})["conversation"]
     beta.post("cat", successor, "SECRET")
     alpha.start()
-    until("Dan is removed", lambda: "dan@" not in str(alpha.save("ann", "GET", path + "/participants")))
+    until("Dan is removed",
+          lambda: "dan@" not in str(alpha.save("ann", "GET", path + "/participants")))
     read = beta.read("dan", successor)
     return None if read == 404 else f"Dan, who is removed from the origin, reads {read}"
 

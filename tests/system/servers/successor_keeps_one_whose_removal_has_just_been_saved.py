@@ -1,4 +1,4 @@
-"""A successor takes along someone whose removal was held before the call, if that is saved during it.
+"""A successor takes along someone whose held removal is saved during the call.
 
 While the link is cut, Bob removes Cat (202), and Ann types a lot at the host. The link returns, and
 Bob asks for successors while his server catches up. None should have Cat. It is tried a few times.

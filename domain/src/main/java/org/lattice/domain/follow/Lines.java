@@ -170,7 +170,8 @@ final class Lines {
   @Nullable WriterId name(WriterProgress writer, Delta first) {
     SortedSet<WriterProgress> line = lines.get(Line.of(writer));
     SortedSet<WriterProgress> before = isDeparture(first) ? line : line.headSet(writer);
-    writer.place.follows = before.isEmpty() ? null : before.last().key.writer();
+    // The view's isEmpty would count the whole line.
+    writer.place.follows = before.iterator().hasNext() ? before.last().key.writer() : null;
     return writer.place.follows;
   }
 

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Keys;
@@ -160,8 +162,12 @@ public final class Pusher implements Ledger.Listener {
         .thenComposeAsync(_ -> calls.read(() -> leading && mayRead(push)), loop::execute);
   }
 
+  /** If it fails, the sender asks again later. */
   private boolean mayRead(Push push) {
     String id = push.getDue().getConversation();
+    if (ledger.holds(id) && Access.isLeaving(ledger.conversation(id), push.getAddress())) {
+      throw new UnavailableException("the host has yet to answer a departure");
+    }
     return ledger.holds(id)
         && ledger.access().lists(ledger.conversation(id), push.getAddress())
         && Subscriptions.of(ledger.store(), push.getAddress(), loop.wallMillis())
