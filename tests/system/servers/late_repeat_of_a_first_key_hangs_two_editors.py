@@ -61,7 +61,8 @@ def story(rig: Rig) -> str | None:
             post(posts[-1])
             rig.relay.start()
             until("nothing is held", lambda: not beta.save("bob", "GET", "/held")["held"])
-            if (saved := [text for text in alpha.read("ann", pad) if text in posts]) != posts:
+            messages = alpha.save("ann", "GET", f"/conversations/{pad}")["messages"]
+            if (saved := [one["text"] for one in messages if one["text"] in posts]) != posts:
                 return f"try {attempt}: the posts were saved as {saved}"
             continue
         here.send(older.submit({"remove_participant": "cat@alpha.test"}))

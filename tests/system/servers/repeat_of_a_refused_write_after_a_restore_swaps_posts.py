@@ -36,7 +36,8 @@ def story(rig: Rig) -> str | None:
         need(answer[0] == 202, str(answer))
     rig.relay.start()
     until("nothing is held", lambda: not beta.save("bob", "GET", "/held")["held"])
-    saved = alpha.read("ann", pad)[2:]
+    messages = alpha.save("ann", "GET", f"/conversations/{pad}")["messages"]
+    saved = [message["text"] for message in messages[2:]]
     return None if saved == sent else f"the host has {saved}"
 
 

@@ -39,7 +39,7 @@ def story(rig: Rig) -> str | None:
         time.sleep(1)
         socket.send()
 
-    def edit(delta: dict) -> None:
+    def edit(delta: dict[str, object]) -> None:
         number = editor.head["number"] - 1
         socket.send(delta)
         need(any(one["number"] == number for _ in range(9) if socket.expect("held", 1, 99) or True

@@ -29,7 +29,7 @@ def story(rig: Rig) -> str | None:
     socket, editor = Socket(
         beta.nodes[0], beta.tokens["cat"]), Writer("cat@beta.test", conversation)
 
-    def edit(delta: dict) -> None:
+    def edit(delta: dict[str, object]) -> None:
         socket.heard.clear()
         socket.send(delta)
         need(socket.expect("held", 20), "it was not held")
