@@ -31,10 +31,10 @@ def story(rig: Rig) -> str | None:
         need(socket.expect("saved", 30, 2 * len(pads)), "the first keys were not saved")
         links.cut(rig, alpha)
         alpha.stop()
-        changes: list[dict[str, object]] = [
+        of_people: list[dict[str, object]] = [
             {"set_participant": {"address": "dan@alpha.test", "role": "EDITOR"}},
             {"remove_participant": "cat@alpha.test"}]
-        for change in changes:
+        for change in of_people:
             for deltas in ([typist.post("key") for typist, _ in editors],
                            [manager.submit(change) for _, manager in editors]):
                 socket.heard.clear()
