@@ -182,6 +182,11 @@ public final class Conversation extends Document implements Roster {
     return ops.stream().mapToLong(op -> Totals.mostAddedBy(op).bulk()).sum();
   }
 
+  /** The {@link #growth} by the first delta of a writer. */
+  public static long firstGrowth(List<Op> ops) {
+    return WRITER_BULK + growth(ops);
+  }
+
   boolean hasRoomFor(Totals grown) {
     return bulkWith(grown) <= mostBulk;
   }

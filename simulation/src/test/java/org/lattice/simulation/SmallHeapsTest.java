@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
@@ -99,6 +100,28 @@ class SmallHeapsTest {
 
     User.type(pads.getFirst(), "a word still fits");
     federation.await("it is saved", () -> copy(node, id).version() == 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aSuccessorThatItsHostHasNoRoomForIsRefusedAndLeavesNothing(int format) {
+    Federation federation =
+        smallWhere(format, settings -> settings.domain().equals("b.test") && settings.node() == 0);
+    OpenConversation pad = federation.user(ALICE).create("pad", ">", List.of(BOB));
+    paste(federation, pad, 5);
+    federation.runFor(ofSeconds(5));
+    Sharing origin = new Sharing(federation, pad.id());
+    assertThat(origin.succeed(BOB, "fits").conversation()).isEqualTo("b.test/fits");
+    User.type(pad, PASTE.substring(60_000));
+    federation.runFor(ofSeconds(5));
+
+    assertThatThrownBy(() -> origin.succeed(BOB, "next"))
+        .cause()
+        .matches(denial -> DeniedException.hasCode(denial, Refusal.TOO_LARGE));
+
+    var reads = new Reads(origin.nodeOf(BOB).domain(), BOB);
+    assertThatThrownBy(() -> origin.await(reads.document("b.test/next", _ -> true)))
+        .hasMessageContaining("knows of no conversation");
   }
 
   @Test

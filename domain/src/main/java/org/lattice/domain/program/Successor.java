@@ -28,8 +28,10 @@ import org.lattice.document.FrozenConversation;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.domain.budget.Budget;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
@@ -82,7 +84,17 @@ public final class Successor {
   }
 
   /** {@code files} has, by digest, the numbers of the instalments that name it. */
-  private record Plan(List<Instalment.Builder> instalments, SetMultimap<String, Integer> files) {
+  private record Plan(
+      List<Instalment.Builder> instalments, SetMultimap<String, Integer> files, long bulk) {
+    Plan within(Budget smallest) {
+      if (bulk > smallest.hostedBulkBytes()) {
+        throw new DeniedException(
+            Refusal.TOO_LARGE,
+            "A copy of its present text would be larger than this server's memory allows.");
+      }
+      return this;
+    }
+
     /** With the sizes that are stored, since anyone can type an item's. */
     List<Instalment.Builder> weighed(Store store, String origin) {
       for (String digest : files.keySet()) {
@@ -247,6 +259,7 @@ public final class Successor {
             store ->
                 aside
                     .run(() -> plan(origin, people))
+                    .thenApply(plan -> plan.within(domain.settings().commons().smallest()))
                     .thenApply(plan -> plan.weighed(store, origin.id())))
         .thenCompose(
             all -> {
@@ -277,11 +290,13 @@ public final class Successor {
 
     List<Instalment.Builder> all = new ArrayList<>(List.of(instalment(0).setCreation(encode(ops))));
     SetMultimap<String, Integer> files = LinkedHashMultimap.create();
+    long bulk = Conversation.firstGrowth(ops);
     for (List<Op> batch : CopiedText.of(document)) {
+      bulk += Conversation.firstGrowth(batch);
       Attachment.namedBy(batch).forEach(file -> files.put(file.digest(), all.size()));
       all.add(instalment(all.size()).setContent(encode(batch)));
     }
-    return new Plan(all, files);
+    return new Plan(all, files, bulk);
   }
 
   private ByteString encode(List<Op> ops) {
