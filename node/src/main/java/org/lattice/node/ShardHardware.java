@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -31,6 +30,7 @@ import org.lattice.platform.RelayPort;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Worker;
 import org.lattice.platform.local.DataFolder;
+import org.lattice.platform.local.Folders;
 import org.lattice.platform.local.ShardFolders;
 import org.lattice.platform.local.ThreadWorker;
 import org.lattice.relay.CrossThreadPort;
@@ -82,9 +82,7 @@ final class ShardHardware implements Machine {
 
   @Override
   public long freeBytes() {
-    File data = shared.config().paths().data().toFile();
-    long free = data.getUsableSpace(); // 0 for any error, as the total is.
-    return free > 0 || data.getTotalSpace() > 0 ? free : -1;
+    return Folders.freeBytes(shared.config().paths().data()).orElse(-1L);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +51,10 @@ public interface StoreFiles {
   /**
    * What a store takes, and leaves.
    *
-   * @param spareBytes the disk's free space, less a reserve for the stores on it. May be negative
+   * @param spareBytes the disk's free space, less a reserve for the stores on it. May be negative,
+   *     and is empty if the disk does not say
    */
-  record Room(long storeBytes, long spareBytes) {}
+  record Room(long storeBytes, Optional<Long> spareBytes) {}
 
   Room room();
 

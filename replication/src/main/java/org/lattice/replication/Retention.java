@@ -49,7 +49,7 @@ final class Retention {
 
   void measured(Room room) {
     storeBytes = room.storeBytes();
-    roomBytes = logBytes() + room.spareBytes();
+    roomBytes = room.spareBytes().map(spare -> logBytes() + spare).orElse(0L);
   }
 
   private long logBytes() {

@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.program.Successor;
@@ -186,6 +187,19 @@ class FileLimitsTest {
     var caller = new Write.Caller(ALICE, federation.account(ALICE).token(), name, 0);
     var wish = new Successor.Wish(pad.conversation(), name, null, null);
     return new Successor(node.domain(), node.process(), caller, wish, SuccessorTest.AT_ONCE);
+  }
+
+  @Test
+  void aReadThatHangsOnAnotherThreadIsDoneByTheLoop() {
+    String digest = pad.share(ALICE, noise(10));
+    FileAccess access = pad.access(ALICE);
+    var file = pad.await(access.find(digest, 0));
+    pad.nodeOf(ALICE).storage().setBackgroundTime(ofMinutes(5));
+
+    var read = access.read(file, 0);
+
+    federation.await("it is read", ofSeconds(15), read::isDone);
+    assertThat(read.join()).isEqualTo(noise(10));
   }
 
   @Test

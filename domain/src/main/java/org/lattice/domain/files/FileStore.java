@@ -3,13 +3,14 @@ package org.lattice.domain.files;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -26,6 +27,7 @@ import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.schedule.Patience;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.FileQuotas;
 import org.lattice.domain.shard.Neighbours;
@@ -50,6 +52,7 @@ final class FileStore implements Leadership.Listener {
   private final Store store;
   private final StoreFiles disk;
   private final Worker aside;
+  private final Patience patience;
   private final FileQuotas quotas;
   private final UseElsewhere elsewhere;
   private final Leadership leadership;
@@ -64,6 +67,7 @@ final class FileStore implements Leadership.Listener {
     this.store = ledger.store();
     this.disk = environment.store().files();
     this.aside = parts.loop().guard(environment.aside());
+    this.patience = new Patience(parts.loop());
     this.quotas = quotas;
     this.elsewhere = new UseElsewhere(parts);
     this.leadership = parts.leadership();
@@ -92,11 +96,11 @@ final class FileStore implements Leadership.Listener {
   CompletableFuture<Void> checkRoom(String payer, long... sizes) {
     return elsewhere
         .ask(payer, false)
-        .thenCompose(_ -> aside(() -> disk.room().spareBytes()))
+        .thenCompose(_ -> aside(disk::room))
         .thenAccept(
-            spareBytes -> {
+            room -> {
               var _ = charge(payer, sizes);
-              checkDisk(spareBytes, LongStream.of(sizes).sum());
+              room.spareBytes().ifPresent(spare -> checkDisk(spare, LongStream.of(sizes).sum()));
               checkDisks(LongStream.of(sizes).sum());
             });
   }
@@ -212,13 +216,22 @@ final class FileStore implements Leadership.Listener {
                 });
   }
 
+  /** The work may be done twice, and at the same time. */
   private <T> CompletableFuture<T> aside(Supplier<T> work) {
     CompletableFuture<T> result = calls.start();
-    List<T> found = new ArrayList<>(1);
+    AtomicReference<Supplier<T>> outcome = new AtomicReference<>(work);
+    Runnable ended =
+        patience.await(
+            () -> {
+              var _ = result.completeAsync(outcome.get(), Runnable::run);
+            });
     aside.submit(
-        () -> found.add(work.get()),
-        () -> result.complete(found.getFirst()),
-        result::completeExceptionally);
+        () -> outcome.set(Suppliers.ofInstance(work.get())),
+        ended,
+        failure -> {
+          result.completeExceptionally(failure);
+          ended.run();
+        });
     return result;
   }
 }

@@ -10,15 +10,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.lattice.document.Names;
 import org.lattice.domain.schedule.Batcher;
+import org.lattice.domain.schedule.Patience;
 import org.lattice.domain.schedule.ScopedLoop;
-import org.lattice.platform.Alarm;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
@@ -42,12 +41,6 @@ public final class ReadAhead {
   /** Leaves threads for the reads that a keystroke waits for. */
   private static final int MOST_BULK_JOBS = 8;
 
-  /**
-   * If one read stays the oldest for so long, the loop reads for itself. If that hangs, siblings
-   * take over. Reads begin in order, so the time in the queue does not count.
-   */
-  private static final long PATIENCE_NANOS = 10 * SECOND;
-
   private final ScopedLoop loop;
   private final Store whole;
   private final Ledger ledger;
@@ -56,8 +49,7 @@ public final class ReadAhead {
   private final Queue<Runnable> bulk = new ArrayDeque<>();
   private final Set<String> announced = new LinkedHashSet<>();
   private final Batcher announcer;
-  private final SequencedSet<Runnable> submitted = new LinkedHashSet<>();
-  private final Alarm overdue;
+  private final Patience patience;
   private Consumer<Set<String>> siblings = _ -> {};
   private int bulkJobs;
   private int waiting;
@@ -76,7 +68,7 @@ public final class ReadAhead {
     this.whole = whole;
     this.ledger = ledger;
     this.announcer = new Batcher(loop, 0, this::announce);
-    this.overdue = new Alarm(loop, () -> List.copyOf(submitted).forEach(this::end));
+    this.patience = new Patience(loop);
   }
 
   public boolean isOn() {
@@ -176,26 +168,12 @@ public final class ReadAhead {
           startBulk();
           later.run();
         };
-    submitted.add(rest);
-    overdue.within(PATIENCE_NANOS);
-    Runnable done = loop.guard(() -> end(rest));
+    Runnable done = patience.await(rest);
     Worker readers = whole.readers();
     if (readers == null) {
       loop.execute(done);
     } else {
       readers.submit(() -> reads.accept(ledger.store()), done, _ -> done.run());
-    }
-  }
-
-  private void end(Runnable rest) {
-    boolean oldest = !submitted.isEmpty() && submitted.getFirst().equals(rest);
-    if (submitted.remove(rest)) {
-      if (submitted.isEmpty()) {
-        overdue.clear();
-      } else if (oldest) {
-        overdue.after(PATIENCE_NANOS);
-      }
-      rest.run();
     }
   }
 

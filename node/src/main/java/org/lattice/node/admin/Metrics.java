@@ -4,11 +4,10 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import java.io.File;
-import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +24,7 @@ import org.lattice.node.http.Traffic;
 import org.lattice.node.http.Worker;
 import org.lattice.node.shards.ShardLoops;
 import org.lattice.platform.Loop;
+import org.lattice.platform.local.Folders;
 import org.lattice.platform.meter.Meters;
 
 /** A node's figures in Prometheus's text format. */
@@ -189,15 +189,15 @@ final class Metrics implements Router.Handler {
     page.add("lattice_unread_bytes", "Queued for clients.", traffic.queuedOutputBytes());
   }
 
-  private void addProcess(MetricsPage page) throws IOException {
+  private void addProcess(MetricsPage page) {
     Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     long gcMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum();
     Runtime runtime = Runtime.getRuntime();
-    long free = Files.getFileStore(node.config().paths().data()).getUsableSpace();
-    page.add("lattice_disk_free_bytes", "On the data folder's disk.", free);
+    Folders.freeBytes(node.config().paths().data())
+        .ifPresent(free -> page.add("lattice_disk_free_bytes", "On the data folder's disk.", free));
     page.add("lattice_data_bytes", "In the data folder.", bytesIn(node.config().paths().data()));
     page.add(
         "lattice_certificate_expiry_timestamp_seconds",
@@ -212,8 +212,7 @@ final class Metrics implements Router.Handler {
 
   /** Files come and go meanwhile, so this uses the API in which a missing one is just empty. */
   private static long bytesIn(Path folder) {
-    return Streams.stream(
-            com.google.common.io.Files.fileTraverser().depthFirstPreOrder(folder.toFile()))
+    return Streams.stream(Files.fileTraverser().depthFirstPreOrder(folder.toFile()))
         .mapToLong(File::length)
         .sum();
   }

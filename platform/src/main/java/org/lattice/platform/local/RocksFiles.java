@@ -67,7 +67,7 @@ final class RocksFiles implements StoreFiles {
   public Room room() {
     long bytes = measure();
     long reserve = StoreFiles.reserveBytes(Collections.max(SIZES.values()));
-    return new Room(bytes, folder.toFile().getUsableSpace() - reserve);
+    return new Room(bytes, Folders.freeBytes(folder).map(free -> free - reserve));
   }
 
   long measure() {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
@@ -40,7 +41,7 @@ final class MemoryFiles implements StoreFiles {
 
   @Override
   public Room room() {
-    return new Room(rows.size() * GUESSED_ROW_BYTES, spareBytes);
+    return new Room(rows.size() * GUESSED_ROW_BYTES, Optional.of(spareBytes));
   }
 
   @Override
