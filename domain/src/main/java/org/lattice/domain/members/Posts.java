@@ -1,6 +1,7 @@
 package org.lattice.domain.members;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -44,6 +45,9 @@ import org.lattice.replication.scope.Heritage;
 public final class Posts {
   private static final long LOOK_NANOS = 250 * MILLI;
   private static final long MOVING_LOOK_NANOS = 25 * MILLI;
+
+  /** After so long without a report, a copy's loop counts as held up. */
+  private static final int MOST_SILENT_SECONDS = 5;
 
   private final int node;
   private final Loop loop;
@@ -233,6 +237,8 @@ public final class Posts {
     private final int shard;
     private final Post post;
     private final Alarm next;
+    private final Alarm silence = new Alarm(loop, this::missed);
+    private int silentSeconds;
     private @Nullable Load load;
     private boolean stopped;
 
@@ -344,6 +350,22 @@ public final class Posts {
       post.loop().execute(() -> post.whileStopped(job, back));
     }
 
+    /** On the root's loop. It counts second by second, so a pause of the whole node is only one. */
+    private void missed() {
+      CopyReport last = reports.get(shard);
+      if (++silentSeconds < MOST_SILENT_SECONDS) {
+        silence.after(SECOND);
+      } else if (last != null) {
+        reported(
+            shard,
+            last.toBuilder()
+                .setReady(false)
+                .setLeading(false)
+                .setState("its thread is held up")
+                .build());
+      }
+    }
+
     private void look() {
       next.after(post.isMoving() ? MOVING_LOOK_NANOS : LOOK_NANOS);
       load = load == null ? new Load(post.loop()) : load;
@@ -354,6 +376,8 @@ public final class Posts {
               : seen.mergeFrom(owner.use(shard)).setBusy((float) load.share()).build();
       loop.execute(
           () -> {
+            silentSeconds = 0;
+            silence.after(SECOND);
             reported(shard, report);
             setAsideIfForeign();
             setAsideIfForeignRoot();
