@@ -4,7 +4,7 @@
 
 **Cause.** Firefox copies no style sheet. Since 111.1, a break in its plain text was dropped unless the HTML gave a reason for it, and nothing took its place.
 
-**Fix.** The utility classes `block`, `d-block`, `is-block` and `u-block` make a block, also after a prefix such as `md:`. Any other unexplained break becomes a blank where words would run together (`wouldRunTogether`), in a table's cell too.
+**Fix.** The utility classes `block`, `d-block`, `is-block` and `u-block` make a block, also after a prefix such as `md:` (narrowed by 124.6). Any other unexplained break becomes a blank where words would run together (`wouldRunTogether`), in a table's cell too.
 
 **What failed.** Taking those classes as a reason for the plain text's break fixed `code` and not `span`: outside `pre`, Firefox's plain text has no break around a span.
 

@@ -43,9 +43,18 @@ function brokenSeams(boxes: readonly Element[], text: string): [Element, Element
 
 /** How many `br` come between the text of a box and the box before it. */
 function breaksBefore(box: Element): number {
-  let count = box.firstChild instanceof HTMLBRElement ? 1 : 0;
+  let count = leadingBreaks(box);
   for (let it = box.previousElementSibling; it?.textContent === ""; it = it.previousElementSibling)
     count += it.matches("br") ? 1 : it.querySelectorAll("br").length;
+  return count;
+}
+
+function leadingBreaks(parent: Node): number {
+  let count = 0;
+  for (const child of parent.childNodes) {
+    count += child instanceof HTMLBRElement ? 1 : leadingBreaks(child);
+    if (child.textContent && !(child instanceof Comment)) break;
+  }
   return count;
 }
 

@@ -1,5 +1,7 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
+import { chipsIn } from "./html-chips";
+import { fillFields } from "./html-fields";
 import { areLinesOfCode, keepWordsApart } from "./html-grids";
 import { isItemMark, itemOf, labelOf, looseBoxOf, numbersOf, markOf } from "./html-items";
 import { formulaText, type Script, scriptText } from "./html-scripts";
@@ -7,8 +9,10 @@ import {
   type ClassStyles,
   classStylesIn,
   fontOf,
+  holdsVisible,
   inUnicode,
   isHidden,
+  isInvisible,
   marksOf,
   partingOf,
   scriptOf,
@@ -63,6 +67,7 @@ interface Context {
   readonly margins: number;
   readonly numbers?: ReadonlyMap<Element, number>;
   readonly keepSpaces: boolean;
+  readonly isInvisible?: boolean;
   /** Whether this was copied from a message. The styles in other code only colour its syntax. */
   readonly isOwn?: boolean;
   /** A table's row is one line, whatever its cells hold. */
@@ -89,9 +94,10 @@ export function readHtml(html: string, text = ""): Pasted {
     it instanceof Element ? !it.matches("[style], meta, style, br") : isLaidOut(it),
   );
   const plain = new PlainCopy(lacksStyles && !root.querySelector(OWN_LINE) ? text : "");
-  const reader = new Reader(classStylesIn(root), plain);
+  const reader = new Reader(classStylesIn(root), plain, chipsIn(root, lacksStyles ? "" : text));
   const areLines = areLinesOfCode(root, text);
   if (!areLines && !lacksStyles) keepWordsApart(root, text);
+  if (!lacksStyles) fillFields(root, text);
   reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
@@ -135,6 +141,7 @@ class Reader implements Pasted {
   constructor(
     private readonly classStyles: ClassStyles,
     private readonly plain: PlainCopy,
+    private readonly chips: ReadonlySet<Element>,
   ) {}
 
   children(parent: Node, context: Context): void {
@@ -143,6 +150,7 @@ class Reader implements Pasted {
     let lastShown: Node | undefined;
     let lastFilled: Node | undefined;
     for (const child of parent.childNodes) {
+      if (context.isInvisible && !holdsVisible(child)) continue;
       const continuesText = last instanceof Text && child instanceof Text;
       if (parting && parting !== "boxes" && !continuesText && !isLaidOut(child)) continue;
       if (parting && this.showsText(child)) {
@@ -238,9 +246,11 @@ class Reader implements Pasted {
     else if (tag === "rt") this.text(`(${element.textContent})`, context);
     else if (tag === "br") this.lineBreak(element, context);
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
+    else if (this.chips.has(element) && !outer.parting) this.inline(element, context, outer);
     else if (BLOCKS.has(tag) || style.display === "block" || outer.parting === "line")
       this.block(element, context, outer);
     else if (this.isBlockByClass(element, style, outer)) this.block(element, context, outer);
+    else if (style.display === "table-cell") this.styledCell(element, context, outer);
     else this.inline(element, context, outer);
   }
 
@@ -258,6 +268,12 @@ class Reader implements Pasted {
     this.atLineEdge ||= hasEdges;
     this.children(element, context);
     this.atLineEdge ||= hasEdges;
+  }
+
+  private styledCell(element: HTMLElement, context: Context, outer: Context): void {
+    this.gap(outer);
+    this.inline(element, context, outer);
+    this.gap(outer);
   }
 
   private block(element: HTMLElement, context: Context, outer: Context): void {
@@ -322,7 +338,7 @@ class Reader implements Pasted {
   }
 
   private script(element: HTMLElement, context: Context, script: Script): void {
-    const inner = new Reader(this.classStyles, this.plain);
+    const inner = new Reader(this.classStyles, this.plain, this.chips);
     inner.children(element, context);
     inner.finish();
     const pieces = inner.lines.flatMap((line) => line.children);
@@ -435,6 +451,7 @@ function contextOf(element: HTMLElement, style: CSSStyleDeclaration, outer: Cont
     margins: outer.margins + (isListElement || /^(blockquote|dd)$/.test(tag) ? 1 : 0),
     numbers: isListElement ? numbersOf(element) : outer.numbers,
     keepSpaces: tag === "pre" || (spaces ? spaces !== "collapse" : outer.keepSpaces),
+    isInvisible: isInvisible(style, outer.isInvisible),
     inCell: outer.inCell,
     isOwn: outer.isOwn === true || element.matches(OWN_LINE),
     parting: partingOf(style, (line ?? outer.attrs.line) === "code", marks),

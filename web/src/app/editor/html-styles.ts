@@ -64,13 +64,24 @@ export function isHidden(element: HTMLElement, style: CSSStyleDeclaration): bool
   return (
     element.matches(UNSEEN) ||
     style.display === "none" ||
-    /^(hidden|collapse)$/.test(style.visibility) ||
+    (isInvisible(style) && !holdsVisible(element)) ||
     /mso-hide:\s*all/i.test(element.getAttribute("style") ?? "") ||
     isNil(style.opacity) ||
     (style.color === "transparent" && !style.backgroundClip.includes("text")) ||
     isClipped ||
     isTiny
   );
+}
+
+/** Unlike the other ways to hide an element, this one can be undone for a part of it. */
+export function isInvisible({ visibility }: CSSStyleDeclaration, isInherited = false): boolean {
+  return /^(hidden|collapse)$/.test(visibility) || (isInherited && visibility !== "visible");
+}
+
+/** Whether it, or something in it, is shown even inside an invisible element. */
+export function holdsVisible(node: Node): boolean {
+  if (!(node instanceof HTMLElement)) return false;
+  return styleOf(node, new Map()).visibility === "visible" || [...node.children].some(holdsVisible);
 }
 
 /**

@@ -3,7 +3,9 @@ const MARGIN = "    ";
 /** How much the plain text may have in one place that the HTML does not show. */
 const MAX_SURPLUS = 500;
 const LINE_CLASS = /((^|[\s_-])line|Line)(\s|_|$)/;
-const BLOCK_CLASS = /(^|[\s:])(d-|is-|u-)?block(\s|$)/;
+const BLOCK_CLASS = /^(d-|is-|u-)?block$/;
+/** From which width of the window, in pixels, a class with such a prefix applies. */
+const BREAKPOINTS = { sm: 640, md: 768, lg: 1024, xl: 1280, "2xl": 1536 };
 const WORDS_MEET = /[\p{L}\p{N}]\n[\p{L}\p{N}]/u;
 const CLAUSES_MEET = /[\p{L}\p{N}]([,:;!?]\n\p{L}|\.\n\p{Lu})|\p{L}[,:;!?]\n\p{N}/u;
 /** These scripts have no blanks between words. */
@@ -45,6 +47,22 @@ export class PlainCopy {
     return breaks;
   }
 
+  /** Moves to the next line that starts with these words, and returns what came before it. */
+  passUntilLine(words: string): string {
+    const { text, position } = this;
+    for (const [line] of text.slice(position).matchAll(/[^\n]*\n?/g)) {
+      if (line.trimStart().startsWith(words)) break;
+      this.position += line.length;
+    }
+    return text.slice(position, this.position);
+  }
+
+  passRest(): string {
+    const rest = this.text.slice(this.position);
+    this.position = this.text.length;
+    return rest;
+  }
+
   /** Moves past these words if they come soon, as after a quotation mark or a picture's title. */
   seek(words: string): void {
     const near = this.text.slice(this.position, this.position + MAX_SURPLUS + words.length);
@@ -61,8 +79,16 @@ export function mayBeLine(element: HTMLElement): boolean {
 }
 
 /** By the utility classes of common style sheets. Outside `pre`, the plain text joins such spans. */
-export function isNamedBlock({ className }: HTMLElement): boolean {
-  return BLOCK_CLASS.test(className) && !className.includes("inline");
+export function isNamedBlock({ className, classList }: HTMLElement): boolean {
+  const isBlock = [...classList].some((name) => BLOCK_CLASS.test(withoutBreakpoint(name)));
+  return isBlock && !className.includes("inline");
+}
+
+/** Drops a prefix that applies. The page is taken to have been as wide as this one. */
+function withoutBreakpoint(name: string): string {
+  const applies = ([prefix, width]: [string, number]) =>
+    name.startsWith(`${prefix}:`) && innerWidth >= width;
+  return Object.entries(BREAKPOINTS).some(applies) ? name.slice(name.indexOf(":") + 1) : name;
 }
 
 export function hasWords({ textContent }: Node): boolean {

@@ -1,0 +1,42 @@
+// In Chromium, paths or amounts in the boxes of a grid, and flex rows that are custom elements, are saved with nothing between them, though
+// the plain text parts them. With --control they are paragraphs.
+// Tags: known issue
+import http from "node:http";
+import { chromium, using } from "../harness/pages.mjs";
+import { control, run, show } from "../harness/rig.mjs";
+
+const PORT = Number(process.env.BASE_PORT ?? 24100) + 90;
+/** The style sheet, what is copied, and a pattern for what may be saved. */
+const PAGES = control
+  ? [["", "<p>/var/log<p>/etc/app", /log\s\/etc/]]
+  : [
+      ["#all{display:grid}", "<code>/var/log</code><code>/etc/app</code>", /log\s\/etc/],
+      ["#all{display:grid}", "<span>12.5%</span><span>3</span><span>-4</span>", /%\s3\s-4/],
+      ["x-row{display:flex}", "<x-row><b>CPU</b>&nbsp;90</x-row><x-row>12 cores</x-row>", /90\s12/],
+    ];
+
+await run(async (federation) => {
+  const alice = await federation.account("alice", "alpha.test");
+  const pageOf = (i) => `<!doctype html><meta charset=utf-8><style>${PAGES[i]?.[0]}</style><p>Runbook</p><div id=all>${PAGES[i]?.[1]}</div><p>End`;
+  http.createServer(({ url }, answer) => answer.setHeader("Content-Type", "text/html").end(pageOf(url.slice(1)))).listen(PORT, "127.0.0.1");
+  return using(chromium(alice), async (page) => {
+    const wrong = [];
+    for (const [i, [, , wanted]] of PAGES.entries()) {
+      const id = await alice.create("Run:");
+      await page.goto(`http://127.0.0.1:${PORT}/${i}`);
+      await page.click(5, 5);
+      await page.evaluate(`{
+        const [walker, texts] = [document.createTreeWalker(window.all, NodeFilter.SHOW_TEXT), []];
+        while (walker.nextNode()) texts.push(walker.currentNode);
+        getSelection().setBaseAndExtent(texts[0], 0, texts.at(-1), texts.at(-1).length);
+      }`);
+      await page.keys("Control+c");
+      await page.enter(id);
+      await page.keys("Enter", "Control+v");
+      await page.saved();
+      const text = (await alice.texts(id))[0].slice(5);
+      if (!wanted.test(text)) wrong.push(`${wanted} is saved as ${show(text)}`);
+    }
+    return wrong.join("; ");
+  });
+}, 1);
