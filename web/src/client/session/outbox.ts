@@ -4,7 +4,7 @@ import type { Outgoing } from "./connection";
 import { guarded } from "./listeners";
 import { Pacing } from "./pacing";
 import { Reminders } from "./reminders";
-import { mustFollow, peopleIn, withTurn } from "./turns";
+import { mayFollowHeld, mustFollow, peopleIn, withTurn } from "./turns";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./writer";
 
@@ -78,7 +78,7 @@ export interface Backlog {
   isComplete: boolean;
   /** Deltas from the first of these numbers on are not sent yet: they are gathering, or being stored. */
   awaited: number[];
-  /** Changes of participants whose turn may not have come. Nothing is sent from the first on. */
+  /** Deltas whose turn may not have come. Nothing is sent from the first on. */
   outOfTurn: Submission[];
   /** Set while the store is asked whether it has come, and until it is asked again. */
   turnCheck?: TurnCheck;
@@ -179,15 +179,28 @@ export class Outbox {
     if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
   }
 
-  /** As `submit`, for deltas that change participants. */
+  /** As `submit`, for deltas that change participants, or mention someone who is being invited. */
   submitInTurn(submissions: readonly Submission[]): void {
-    const known = [...this.backlogs.values()].flatMap((it) => it.submissions);
-    const turn = known.reduce(
-      (least, it) => Math.max(least, (it.turn ?? 0) + 1),
-      guarded(() => this.parts.store?.shared?.nextTurn()) ?? Date.now(),
-    );
+    const turn = this.nextTurn();
     for (const submission of submissions) this.submit({ ...submission, turn });
     this.takeTurns();
+  }
+
+  /** Puts what has been typed there ahead of the next change of the account's own role. */
+  giveTypingTurn(conversation: string): void {
+    const turn = this.nextTurn();
+    for (const backlog of this.of(conversation)) {
+      const { submissions } = backlog;
+      const newest = submissions.at(-1);
+      if (newest && newest.turn === undefined && !this.isHeld(newest)) {
+        const inTurn = { ...newest, turn };
+        submissions.splice(-1, 1, inTurn);
+        this.sinceMs.set(inTurn, this.sinceMs.get(newest) ?? performance.now());
+        this.keepAgain(backlog.writer);
+      }
+      // A later change that joined it would wait for the one that waits for it.
+      if (backlog.gatherTimer) this.sendOnceStored(backlog);
+    }
   }
 
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
@@ -195,7 +208,7 @@ export class Outbox {
     const submissions = this.backlogs.get(writer)?.submissions ?? [];
     if (!this.carriedOnFrom.has(writer))
       this.carriedOnFrom.set(writer, submissions.at(-1)?.number ?? 0);
-    if (this.parts.store?.written) for (const it of submissions) this.keep(it);
+    this.keepAgain(writer);
   }
 
   /** Takes over deltas that are already in the store. */
@@ -229,6 +242,7 @@ export class Outbox {
     const backlog = this.backlogs.get(Number(writer));
     if (!backlog) return;
     backlog.heldNumber = Math.max(backlog.heldNumber, Number(number));
+    this.takeTurns((it) => it.outOfTurn.some(mayFollowHeld));
     this.tryNext();
     this.parts.changed(backlog.conversation);
   }
@@ -313,17 +327,25 @@ export class Outbox {
     this.parts.changed(backlog.conversation);
   }
 
+  private nextTurn(): number {
+    const known = [...this.backlogs.values()].flatMap((it) => it.submissions);
+    return known.reduce(
+      (least, it) => Math.max(least, (it.turn ?? 0) + 1),
+      guarded(() => this.parts.store?.shared?.nextTurn()) ?? Date.now(),
+    );
+  }
+
   /** Each writer's turn is looked for in the same lists, since an invitation of thousands has as many writers. */
-  private takeTurns(): void {
+  private takeTurns(mayBeDue: (backlog: Backlog) => boolean = () => true): void {
     const shared = this.parts.store?.shared;
     const waiting = [...this.backlogs.values()].filter(
-      (it) => it.outOfTurn.length > 0 && !it.turnCheck,
+      (it) => it.outOfTurn.length > 0 && !it.turnCheck && mayBeDue(it),
     );
     for (const conversation of new Set(waiting.map((it) => it.conversation))) {
       const own = this.changesIn(conversation, []);
       const checks = waiting
         .filter((it) => it.conversation === conversation)
-        .map((backlog) => ({ backlog, changes: dueOf(backlog.outOfTurn, own) }))
+        .map((backlog) => ({ backlog, changes: this.dueOf(backlog.outOfTurn, own) }))
         .filter(({ changes }) => changes.length > 0);
       if (!shared) for (const { backlog, changes } of checks) this.sendInTurn(backlog, changes);
       else if (checks.length > 0) void this.checkTurns(conversation, checks, shared);
@@ -344,7 +366,7 @@ export class Outbox {
     for (const check of checks) {
       const { backlog, changes } = check;
       if (backlog.turnCheck !== check) continue;
-      const due = dueOf(changes, others);
+      const due = this.dueOf(changes, others);
       this.sendInTurn(backlog, due);
       const next = changes[due.length];
       // During a search, what the server calls malformed must be the delta on trial.
@@ -371,17 +393,30 @@ export class Outbox {
         .sort((a, b) => a.number - b.number);
       const earlier = deltas.filter((it) => (it.turn ?? Infinity) < turn);
       // One that changes nobody may still be gathering, and be replaced.
-      const last = dueOf(earlier, this.changesIn(conversation, stored)).findLast(
+      const last = this.dueOf(earlier, this.changesIn(conversation, stored)).findLast(
         (it) => peopleIn(it).roles.size > 0,
       );
       if (last) this.reminders.remind(deltas.filter(({ number }) => number <= last.number));
     }
   }
 
-  /** The changes of participants among this client's deltas and those others. */
+  /** This client's deltas with turns, and the changes of participants among those others. Nobody would repeat their text. */
   private changesIn(conversation: string, stored: readonly Submission[]): Submission[] {
     const own = this.of(conversation).flatMap((it) => it.submissions);
-    return [...own, ...stored].filter(({ turn }) => turn !== undefined);
+    const hasTurn = ({ turn }: Submission) => turn !== undefined;
+    const changes = stored.filter((it) => hasTurn(it) && peopleIn(it).roles.size > 0);
+    return [...own.filter(hasTurn), ...changes];
+  }
+
+  /** One writer's deltas with turns, as far as they follow none of the others. */
+  private dueOf(changes: readonly Submission[], others: readonly Submission[]): Submission[] {
+    const isHeld = (it: Submission) => this.isHeld(it);
+    const end = changes.findIndex((change) => others.some((it) => mustFollow(change, it, isHeld)));
+    return changes.slice(0, end < 0 ? undefined : end);
+  }
+
+  private isHeld({ writer, number }: Submission): boolean {
+    return number <= (this.backlogs.get(writer)?.heldNumber ?? 0);
   }
 
   private sendInTurn(backlog: Backlog, due: readonly Submission[]): void {
@@ -417,6 +452,11 @@ export class Outbox {
 
   private keep(submission: Submission): void {
     guarded(() => this.parts.store?.add(submission));
+  }
+
+  private keepAgain(writer: number): void {
+    if (!this.parts.store?.written) return;
+    for (const it of this.backlogs.get(writer)?.submissions ?? []) this.keep(it);
   }
 
   /** Otherwise a crash could leave the store with a delta other than the one that was sent. */
@@ -471,12 +511,6 @@ export class Outbox {
   private send({ conversation, bytes }: Submission): void {
     this.parts.send({ case: "submit", value: { conversation, delta: bytes } });
   }
-}
-
-/** One writer's changes of participants, as far as they follow none of the others. */
-function dueOf(changes: readonly Submission[], others: readonly Submission[]): Submission[] {
-  const end = changes.findIndex((change) => others.some((it) => mustFollow(change, it)));
-  return changes.slice(0, end < 0 ? undefined : end);
 }
 
 function firstNotHeld({ submissions, heldNumber }: Backlog): Submission | undefined {

@@ -1,7 +1,9 @@
 // A host keeps the order of one writer's deltas, but not that of two writers. So a delta that changes
 // participants has a turn, and is not sent while another writer's, with an earlier turn, has no answer.
+// Text has a turn only where its order against such a change matters.
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
+import { EVERYONE, mentionsIn } from "../document/mentions";
 import type { Op, Role } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./writer";
@@ -11,6 +13,7 @@ interface People {
   readonly roles: ReadonlyMap<string, Role | undefined>;
   /** Whether its author is one of them, and so may gain or lose the right to change the others. */
   readonly hasAuthor: boolean;
+  readonly mentioned: readonly string[];
 }
 
 const decoded = new WeakMap<Uint8Array, People>();
@@ -19,16 +22,29 @@ export function changesPeople({ op }: { readonly op: Op }): boolean {
   return op.kind === "setParticipant" || op.kind === "removeParticipant";
 }
 
+/** Whether its delta may have been given a turn. */
+export function bearsOnPeople(local: { readonly op: Op }): boolean {
+  return changesPeople(local) || mentionsIn(local.op).length > 0;
+}
+
+/** Whether these mentions call someone who has one of these roles. */
+export function callsAny(mentioned: readonly string[], roles: People["roles"]): boolean {
+  return mentioned.some((whom) =>
+    whom === EVERYONE ? [...roles.values()].some(Boolean) : roles.get(whom),
+  );
+}
+
 export function peopleIn({ bytes }: Submission): People {
   const known = decoded.get(bytes);
   if (known) return known;
-  const { author, ops } = fromBinary(DeltaSchema, bytes);
+  const delta = fromBinary(DeltaSchema, bytes);
+  const ops = delta.ops.map(decodeOp);
   const roles = new Map<string, Role | undefined>();
-  for (const op of ops.map(decodeOp)) {
+  for (const op of ops) {
     if (op.kind === "setParticipant") roles.set(op.address, op.role);
     if (op.kind === "removeParticipant") roles.set(op.address, undefined);
   }
-  const people = { roles, hasAuthor: roles.has(author) };
+  const people = { roles, hasAuthor: roles.has(delta.author), mentioned: ops.flatMap(mentionsIn) };
   decoded.set(bytes, people);
   return people;
 }
@@ -44,11 +60,26 @@ export function withTurn(stored: Submission): Submission {
   }
 }
 
-/** Changes of two different people end the same in either order, so neither waits. */
-export function mustFollow(later: Submission, earlier: Submission): boolean {
+/** Whether it may be waiting only for another delta to be held. */
+export function mayFollowHeld(submission: Submission): boolean {
+  const { roles, hasAuthor, mentioned } = peopleIn(submission);
+  return roles.size === 0 || hasAuthor || mentioned.length > 0;
+}
+
+/**
+ * Changes of two different people end the same in either order, so neither waits. Between text and
+ * a change, the server keeps the order once it holds the earlier.
+ */
+export function mustFollow(
+  later: Submission,
+  earlier: Submission,
+  isHeld: (submission: Submission) => boolean,
+): boolean {
   if (earlier.writer === later.writer || (earlier.turn ?? Infinity) >= (later.turn ?? 0))
     return false;
   const [one, other] = [peopleIn(later), peopleIn(earlier)];
+  if (callsAny(one.mentioned, other.roles) && !isHeld(earlier)) return true;
+  if ((one.roles.size === 0 || other.roles.size === 0) && isHeld(earlier)) return false;
   return (
     one.hasAuthor || other.hasAuthor || [...one.roles.keys()].some((it) => other.roles.has(it))
   );

@@ -7,7 +7,7 @@ import type { LocalDocument, LocalOp } from "../document/local-document";
 import { isRoleChangeMark, randomId } from "../document/ops";
 import { type Arrivals, type Shift, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
-import { changesPeople } from "./turns";
+import { bearsOnPeople } from "./turns";
 
 const LINK_BYTES = 16;
 /** Each keystroke encodes and stores a gathered delta again, so it stays small. */
@@ -33,7 +33,7 @@ export interface Submission {
   readonly shifts?: readonly Shift[];
   /** Set if its writer does nothing but change this address's role. */
   readonly roleOf?: string;
-  /** Set if it changes participants. Such deltas take effect in this order, whoever writes them. */
+  /** Set if it changes participants, or must keep its place beside such a change. These take effect in this order, whoever writes them. */
   readonly turn?: number;
 }
 
@@ -103,8 +103,8 @@ export class Writer {
     const newest = this.unconfirmed.get(this.lastNumber) ?? [];
     const all = [...newest, ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
-    // A change of participants keeps the turn that it was given.
-    const isFull = items > MOST_GATHERED_ITEMS || newest.some(changesPeople);
+    // A change of participants, or a mention, keeps the turn that it was given.
+    const isFull = items > MOST_GATHERED_ITEMS || newest.some(bearsOnPeople);
     if (ops.length === 0 || isFull || !this.beforeNewest) return this.edit(ops, base, document);
     this.lastNumber--;
     this.previous = this.beforeNewest;
