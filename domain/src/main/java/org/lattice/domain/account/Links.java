@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
@@ -32,6 +35,30 @@ public final class Links {
   public static @Nullable String lastHolder(AccountChange change, Identity identity) {
     byte[] row = change.read(key(identity));
     return row == null ? null : new String(row, UTF_8);
+  }
+
+  /** The names of the accounts that are linked to its subject at other issuers. */
+  public static List<String> holdersElsewhere(
+      Store store, AccountChange change, Identity identity) {
+    return issuers(store).stream()
+        .filter(issuer -> !issuer.equals(identity.getIssuer()))
+        .map(issuer -> identity.toBuilder().setIssuer(issuer).build())
+        .flatMap(elsewhere -> Stream.ofNullable(holder(change, elsewhere)))
+        .toList();
+  }
+
+  private static List<String> issuers(Store store) {
+    List<String> issuers = new ArrayList<>(List.of(""));
+    for (int i = 0; i < issuers.size(); i++) {
+      store.scan(
+          Keys.end(Keys.IDENTITY.of(issuers.get(i))),
+          Keys.end(Keys.IDENTITY.of()),
+          (key, _) -> {
+            issuers.add(Keys.name(key, 1));
+            return false;
+          });
+    }
+    return issuers.subList(1, issuers.size());
   }
 
   /** The account that is linked to the identity. */

@@ -244,6 +244,9 @@ public final class Provisioning {
     if (identity != null && holder == null && Boolean.FALSE.equals(active)) {
       Links.leaveWith(change, identity, user.getName());
     }
+    if (identity != null && active != null && !user.getName().equals(holder)) {
+      setActiveAtEarlierIssuers(change, user, identity, active);
+    }
     if (holder == null || holder.equals(user.getName())) {
       return null;
     }
@@ -253,6 +256,25 @@ public final class Provisioning {
       change.put(holder, row);
     }
     return row.build();
+  }
+
+  /**
+   * A link that was moved stays at its issuer until the operator links it again. The subject may
+   * now be someone else's, so only the return of a user who had left enables such an account.
+   */
+  private void setActiveAtEarlierIssuers(
+      AccountChange change, ResourceRow user, Identity identity, boolean active) {
+    if (active && !AccountRows.hasLeft(change.guarded().get(user.getName()))) {
+      return;
+    }
+    Store store = requireNonNull(domain.services()).ledger().store();
+    for (String holder : Links.holdersElsewhere(store, change, identity)) {
+      AccountRow.Builder row = change.guarded().get(holder).toBuilder();
+      if (row.getResource().isEmpty() && !holder.equals(user.getName())) {
+        setActive(row, active);
+        change.put(holder, row);
+      }
+    }
   }
 
   /** It never enables an account that an operator or a restore has disabled. */
