@@ -181,9 +181,10 @@ public final class SignOns {
     String last = Links.lastHolder(change, Links.withoutIssuer(identity.getSubject()));
     // An active user has come back since, even if their account is linked at another issuer.
     boolean isBack = users.stream().anyMatch(name -> !hasLeft(change, name));
-    Stream<String> leaver =
-        last != null && hasLeft(change, last) && !isBack ? Stream.of(last) : Stream.of();
-    return Stream.concat(unlinked, leaver)
+    Stream<String> leavers =
+        Stream.concat(Stream.ofNullable(last), users.stream())
+            .filter(name -> !isBack && hasLeft(change, name));
+    return Stream.concat(unlinked, leavers)
         .min(Comparator.comparing(name -> hasLeft(change, name)))
         .orElse(null);
   }
