@@ -16,7 +16,6 @@
 **Left,** by reading, and not tried. Two copies can still both lag:
 
 - if they are of another shard than the root, whose store has no map, and no copy of the root reaches as far;
-- if the third node went on alone by an override, and then lost its disk;
-- if one was set aside, and the node's later copy cannot be read.
+- if the third node went on alone by an override, and then lost its disk.
 
-The last two now also hold for a copy from before the backup.
+The second now also holds for a copy from before the backup. A third way, by a copy that was set aside, became [122.3](122.3-outlived-data-vouched-for-a-block.md).

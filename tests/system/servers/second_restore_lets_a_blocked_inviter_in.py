@@ -6,8 +6,10 @@ restored from that backup again. While it is down for that, Ann invites Bob.
 Right: he is shown nothing. Wrong: he reads her conversations, though he still lists the block.
 
 --control: it is restored only once. --split: beta has several shards.
+--deleted: one node has lost its store and log. --twice: the last restore is repeated.
 """
 
+import shutil
 import sys
 import time
 
@@ -31,6 +33,10 @@ def story(rig: Rig) -> str | None:
     beta.create("bob", "own")
     beta.stop()
     pads = [alpha.create("ann", f"pad{n}", "bob@beta.test") for n in range(6)]
+    for part in ("store", "log") if "--deleted" in sys.argv else ():
+        shutil.rmtree(beta.nodes[0].data / part)
+    for node in beta.nodes if "--twice" in sys.argv else ():
+        node.cli("restore", backup, "--keep-tokens")
     restore(beta, backup)
     beta.create("bob", "later")
     time.sleep(15)

@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +44,9 @@ final class WithdrawalsFile {
     Path folder = config.paths().data();
 
     List<Path> unreadable = new ArrayList<>();
+    ListMultimap<Integer, OldDataSearch.Folder> earlier = ArrayListMultimap.create();
     for (Together together : oldData(folder)) {
+      int unreadableBefore = unreadable.size();
       Keyring keyring = FileKeyring.open(config.paths().keys());
       int node = OwnerFile.node(together.folder()).orElse(config.index());
       // A restore may change the number of nodes, and leaves what was left behind to the new owner.
@@ -64,6 +68,15 @@ final class WithdrawalsFile {
           unreadable.add(part);
         }
       }
+      if (unreadable.size() > unreadableBefore && !together.leftBehind()) {
+        earlier.removeAll(node).forEach(OldDataSearch.Folder::doubtBlocks);
+      }
+      earlier.put(node, reader);
+    }
+    // Data that is set aside takes its owner's file along, so this was deleted.
+    if (!NodeData.holdsData(folder)) {
+      OwnerFile.node(folder)
+          .ifPresent(node -> earlier.get(node).forEach(OldDataSearch.Folder::doubtBlocks));
     }
     FindingsList.Builder list = FindingsList.newBuilder().addAllFindings(search.findings());
     Path staged = folder.resolve(NAME + ".new");

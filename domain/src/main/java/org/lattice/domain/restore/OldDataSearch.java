@@ -12,6 +12,8 @@ import java.util.OptionalInt;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
+import org.lattice.domain.proto.WithdrawalsProto.Witness;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.platform.Storage;
 import org.lattice.platform.Store;
@@ -20,6 +22,9 @@ import org.lattice.trust.Keyring;
 
 /** Holds the old data on one node against every shard of a restored backup. Its calls block. */
 public final class OldDataSearch {
+  /** Of a log that nobody has, so no other copy seconds it. */
+  private static final Witness OUTLIVED = Witness.newBuilder().setLog(-1).build();
+
   private final String domain;
   private final List<WithdrawalSearch> searches = new ArrayList<>();
   private final List<Findings> findings = new ArrayList<>();
@@ -57,6 +62,9 @@ public final class OldDataSearch {
 
     private final OptionalInt node;
 
+    /** Of its findings, among all. */
+    private final List<Integer> places = new ArrayList<>();
+
     private Folder(OptionalInt node) {
       this.node = node;
     }
@@ -72,11 +80,27 @@ public final class OldDataSearch {
         Maps.filterKeys(read.row(old.epoch()), other -> other > shard)
             .values()
             .forEach(keys::removeAll);
-        searches.forEach(search -> findings.addAll(search.in(old, keys)));
+        for (WithdrawalSearch search : searches) {
+          for (Findings found : search.in(old, keys)) {
+            places.add(findings.size());
+            findings.add(found);
+          }
+        }
         if (old.whole()) {
           read.put(old.epoch(), shard, keys);
         }
         return old.whole();
+      }
+    }
+
+    /** Its node went on with data that is lost, in which any block may have been lifted. */
+    public void doubtBlocks() {
+      for (int place : places) {
+        Findings.Builder found = findings.get(place).toBuilder();
+        found.getWithdrawalsBuilderList().stream()
+            .filter(Withdrawal.Builder::hasBlock)
+            .forEach(one -> one.getBlockBuilder().setWitness(OUTLIVED));
+        findings.set(place, found.build());
       }
     }
   }
