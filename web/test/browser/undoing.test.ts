@@ -150,6 +150,12 @@ test.each(["has", "has not"])(
       await bob.page.evaluate(() => {
         IDBTransaction.prototype.addEventListener = () => undefined;
       });
+    // No time runs out. A page that gives up its silent socket deletes nothing that others have had.
+    await bob.page.evaluate(() => {
+      window.setTimeout = new Proxy(setTimeout, {
+        apply: (set, _this, [run, ms = 0]: [() => void, number?]) => (ms > 0 ? 0 : set(run)),
+      });
+    });
     // So only the disk can take the deletion, which follows an edit that is not known to be saved.
     const release = bob.holdIncoming();
     await bob.press("Control+a", "Backspace");

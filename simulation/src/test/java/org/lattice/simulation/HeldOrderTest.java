@@ -28,7 +28,11 @@ class HeldOrderTest extends CallStory {
   private static final int STEADY = 100;
 
   /** At the author's domain. */
-  enum Fault { NONE, NEW_LEADER, RESTART }
+  enum Fault {
+    NONE,
+    NEW_LEADER,
+    RESTART
+  }
 
   @Test
   void aSmallWriteDoesNotOvertakeALargeOne() {

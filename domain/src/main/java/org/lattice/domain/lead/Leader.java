@@ -12,13 +12,13 @@ import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.RootConflicts;
+import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.inner.Arrivals;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
-import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.Refusals;
@@ -261,7 +261,8 @@ public final class Leader implements Ledger.Listener {
     Delta delta = Stored.delta(command.getHold().getDelta());
     Submitter submitter = home().host(copy.host()).submitter();
     term.rounds()
-        .addUnhurried(command, delta.number() == 1 ? () -> submitter.decided(copy, delta.writer()) : null);
+        .addUnhurried(
+            command, delta.number() == 1 ? () -> submitter.decided(copy, delta.writer()) : null);
     if (ledger.refusals().covering(copy, delta) == null) {
       submitter.hurry(copy, delta);
     }

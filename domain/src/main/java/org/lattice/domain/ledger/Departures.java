@@ -14,7 +14,6 @@ import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Roster;
 import org.lattice.document.Standing;
-import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
 
 /**
@@ -71,14 +70,16 @@ public final class Departures {
   private static Map<String, Role> rolesOnceSaved(Outbox outbox, Roster roster) {
     Map<String, Role> roles = new HashMap<>(roster.participants());
     for (Delta held : outbox.changes()) {
-        for (Op op : held.ops()) {
-          Role actor = roles.get(held.writer().author());
-          if (op instanceof Op.SetParticipant(String address, Role role)
-              && mayManage(actor, roles.get(address))
-              && mayManage(actor, role)) {
-            roles.put(address, role);
-}}}
- return roles;
+      for (Op op : held.ops()) {
+        Role actor = roles.get(held.writer().author());
+        if (op instanceof Op.SetParticipant(String address, Role role)
+            && mayManage(actor, roles.get(address))
+            && mayManage(actor, role)) {
+          roles.put(address, role);
+        }
+      }
+    }
+    return roles;
   }
 
   private static boolean isDisabled(Ledger ledger, ConversationCopy copy, String address) {

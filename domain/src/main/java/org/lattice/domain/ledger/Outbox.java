@@ -109,7 +109,9 @@ public final class Outbox {
   /** The writer's deltas after a number, in order. */
   public Collection<Delta> after(WriterId writer, long number) {
     HeldRun run = runs.get(writer);
-    return run == null ? List.of() : Collections2.transform(run.deltas.tailMap(number, false).values(), Held::delta);
+    return run == null
+        ? List.of()
+        : Collections2.transform(run.deltas.tailMap(number, false).values(), Held::delta);
   }
 
   /** 0 if the writer has nothing here. */

@@ -9,7 +9,6 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
-import org.lattice.document.WriterId;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.host.Lowerings;
