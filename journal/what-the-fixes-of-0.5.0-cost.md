@@ -12,6 +12,9 @@ Each scenario ran three times on 7a44f7d6 and on the later commit, in turn, on o
 | | 661c9cc8 | 123.8, 112.0, 111.4 | 236.1, 237.0, 245.0 |
 | `hot`, a later pair | 7a44f7d6 | 186.7, 157.8, 144.0 | 113.3, 106.4, 104.4 |
 | | ba3e85c8 | 148.9, 140.1, 145.8 | 104.1, 105.6, 103.8 |
+| `everyday`, the last pair | 7a44f7d6 | 112.2, 110.6, 110.9 | 237.9, 266.2, 255.9 |
+| | 6fa0d3a6 | 111.1, 111.2, 111.5 | 244.3, 243.9, 241.8 |
 
 In the first pair the everyday load waits 0.3 ms longer, and takes 6% more processor time. Every later run was worse than every earlier one. We did not look for which fix costs that.
 The later pairs had to wait for the machine's processors, and their p99 shows no difference beyond that noise. By their medians, `everyday` takes 8% more processor time and `hot` 2%.
+In the last pair, which stores a place for every held delta, `everyday` waits 0.3 ms longer and takes 5% more processor time. Its runs are cut to 20 s.

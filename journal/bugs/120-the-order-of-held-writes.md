@@ -4,7 +4,7 @@
 
 | Bug | How it showed | Cause | Fix |
 |---|---|---|---|
-| 120.1, 120.2, 121.3, the rest of 117.2 | After a new leader at the author's domain, a removed person was sent later text, or stayed in because the removal passed the invitation. | Only first deltas had a stored place, and a new leader guessed the others'. | Every held delta has a place, from its log entry, which format 5 stores. The guess is deleted. |
+| 120.1, 120.2, 121.3, the rest of 117.2 | After a new leader at the author's domain, a removed person was sent later text, or stayed in because the removal passed the invitation. | Only first deltas had a stored place, and a new leader guessed the others'. | Every held delta has a place, from its log entry, which format 5 stores. The guess stays only for deltas from before it. |
 | 120.9, 121.8 | The wrong heir, and a removed person in a successor. | Held changes of people were played writer by writer. | They are played by place. |
 | 123.1 | Inviting 2,000 people beside 40,000 held keys froze a node for 19 s. The fix of 112.5 caused it. | Each guest cost a walk through the outbox. | The outbox keeps its changes of people apart. |
 | 121.1 | Two editors waited for each other for good. | A late repeat of a saved first delta took a place in line, and nothing answered it. | It leaves the line when the log does not hold it. |
@@ -18,9 +18,23 @@
 
 **Tests.** The testers' scripts, which they saw fail and which pass now. `HeldOrderTest` has the first row under a new leader and a restart; its case for earlier typing was an expected failure before. Without receipts, 120.7's script still failed with the other fixes.
 
-**Cost.** A held delta that reaches the store has a second, small row. A stopped copy repeats each writer's whole run about every 10 s, at the pace of a backlog. What waits in a stopped copy now waits while its host is away.
+**Cost.** A held delta that reaches the store has a second, small row. A stopped copy repeats whole runs about every 10 s, at the pace of a backlog, until it has receipts for them. What waits in a stopped copy now waits while its host is away.
 
-**What remains.**
+## 126: What those fixes broke
+
+A tester, also a model, had 30 minutes on them. The first four were new.
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| 126.1 | In a forked copy, a removal was never sent. | It waited for a key that the host could not save, having lost the one before. | A wait ends once receipts have left out the same delta for 10 s. |
+| 126.2 | Departures from stopped copies hung. | One key gives one writer in several conversations, and only the last got a receipt. | Runs are told apart by conversation too. |
+| 126.4 | Text passed a removal that 0.4.0 had held. | I had deleted the guess for deltas with no stored place as well. | It is back for those. |
+| 126.3 | An invitation is refused as `removed`, if the author's held invitation of that person in another role was refused. | The fix of 123.3. | Open, with its script as a known issue. The follower cannot know which of the two stories it is in, and letting a removed person back is worse. |
+| 126.5 | After the host's restore, a stopped copy's text passed a removal. | What had passed was sent again in no order. | After receipts, a new connection lines the conversation up anew. |
+
+The tester saw each script fail.
+
+## What remains
 
 - With a host that has not finished its upgrade, a stopped copy still takes one try for a turn.
 - 121.5 widens 109.8: writes that were held before `finish-upgrade` have no stored place after it either. Nodes that restarted at different times no longer agree on that order, so it cannot be stored later.

@@ -6,6 +6,6 @@
 
 **Fix.** The list writes after it has deleted. An empty write is no longer begun.
 
-**Test.** That test raced with the disk, so it now has two fixed cases in `undoing.test.ts`. The one in which the page has not heard from the disk failed before the fix, in an earlier form.
+**Test.** That test raced with the disk, so it now has two fixed cases in `undoing.test.ts`. The one in which the page has not heard from the disk failed before the fix, in an earlier form. A second reader noted that they no longer close the page before the server has the emptying. Their first form was unsteady itself, 1 run in 30: a page gives up a socket that is silent for a second, and then deletes nothing. They now stop its timers.
 
 **Open.** Chromium drops a closing page's transactions that still wait for another. So the empty message stays if the disk is busy at that moment: 6 of 6 runs, and an expected failure in `open-bugs.test.ts`. A second store of deltas in `localStorage` would end that. It was not tried, since no text is lost.

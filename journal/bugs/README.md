@@ -568,6 +568,23 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 120.5 | [One's own new mention brings back another's deleted one (open)](120.5-a-deleted-mention-returns.md) |
 | 125.1 | [An emptied message stayed if its page closed during a write to the disk](125.1-an-empty-message-outlives-its-page.md) |
 | 129.1 | [After archiving, the focus went to the inbox's tab instead of the next row](129.1-focus-after-an-archived-row.md) |
+| 120.3 | [A step down to reader overtook its author's offline typing](120.3-step-down-overtook-offline-typing.md) |
+| 122.1 | [After a change of issuer, a deactivation missed a moved link's account](122.1-deactivation-misses-a-link-at-an-earlier-issuer.md) |
+| 122.2 | [A successor that its host had no room for was half made](122.2-a-half-made-successor.md) |
+| 122.3 | [An earlier restore's folder made a lifted block remove a reader](122.3-outlived-data-vouched-for-a-block.md) |
+| 122.4 | [Saved deletions lock a conversation with long links (open)](122.4-deletions-lock-a-conversation.md) |
+| 122.5 | [A user whom 0.4.0 had deactivated signed on after a change of issuer](122.5-leaver-of-the-last-release-at-a-new-issuer.md) |
+| 123.2 | [One hung read of a stored file stopped all of a shard's files](123.2-one-hung-read-stopped-all-files.md) |
+| 123.5 | [A copy whose loop hung was reported as serving and leading for good](123.5-a-hung-shard-was-reported-as-leading.md) |
+| 123.6 | [A node whose disk had failed refused every file as over its quota](123.6-dead-disk-refused-files-at-its-own-node.md) |
+| 123.7 and 123.8 | [One hung read stops a node's searches, or its inboxes (open)](123.7-hung-reads-stop-searches-and-inboxes.md) |
+| 124.1 | [A second tab's typing overtakes a removal that waits on the device (open)](124.1-second-tab-overtakes-a-waiting-removal.md) |
+| 124.2, 120.4 | [A mention overtook the invitation that waited in its client](124.2-mention-overtook-its-invitation.md) |
+| 124.3 | [An invitation that was repeated from `refused` let its guest into the old conversation](124.3-repeated-invitation-outlived-a-refused-creation.md) |
+| 124.4 | [Chromium's paste glued cells, paths and amounts (fixed in part)](124.4-chromium-paste-glued-cells-and-paths.md) |
+| 124.5 | [Chromium's paste gained line breaks](124.5-chromium-paste-gained-breaks.md) |
+| 124.6 | [Firefox's paste broke a line at a class that did not apply](124.6-firefox-paste-took-any-prefix-for-a-block.md) |
+| 124.7 | [Chromium's paste left out shown words (fixed in part)](124.7-chromium-paste-dropped-shown-words.md) |
 | Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |

@@ -1,5 +1,6 @@
 package org.lattice.domain.follow;
 
+import static java.util.stream.Collectors.toCollection;
 import static org.lattice.domain.follow.Lines.isDeparture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
@@ -88,7 +90,7 @@ public final class Submitter {
       if (follows != null) {
         sent.setFollows(follows.id());
       }
-      sent.setAsks(writer.attempts > 0 && delta.number() > writer.passed && isStopped(writer));
+      sent.setAsks(isStopped(writer));
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();
@@ -270,13 +272,31 @@ public final class Submitter {
   public void receipt(Receipt receipt) {
     var id = new WriterId(receipt.getAuthor(), receipt.getWriter());
     WriterProgress writer = writers.get(new WriterProgress.Key(receipt.getConversation(), id));
-    if (writer != null && isStopped(writer)) {
-      pass(writer, receipt.getNumber());
+    if (writer == null || !isStopped(writer)) {
+      return;
+    }
+    long now = term.loop().nanos();
+    long saved = Math.clamp(receipt.getNumber(), 0, outbox(writer).lastNumber(id));
+    if (saved > writer.receipted) {
+      writer.receipted = saved;
+      writer.stuckSinceNanos = null;
+      pass(writer, saved);
+    }
+    if (saved >= writer.mostSent || lines.isBehindAnother(writer)) {
+      writer.stuckSinceNanos = null;
+    } else if (writer.stuckSinceNanos == null) {
+      writer.stuckSinceNanos = now;
+    } else if (now - writer.stuckSinceNanos >= LONGEST_PATIENCE_NANOS) {
+      // The host takes it and does not save it, as when it has lost the delta before.
+      pass(writer, writer.mostSent);
+      if (saved == 0) {
+        leaveLine(writer, false);
+      }
     }
   }
 
   private void pass(WriterProgress writer, long last) {
-    writer.passed = last;
+    writer.passed = Math.max(writer.passed, last);
     lines.forget(writer, number -> number <= last);
     sendFromFirst(lines.pass(writer));
     wakeOthers(writer.key.conversation());
@@ -287,10 +307,23 @@ public final class Submitter {
     lines.hostKeepsOrder(false);
     backlog.clear();
     awaitingCredit.clear();
+    // The host may have lost what it gave receipts for, so such a conversation lines up anew.
+    Set<String> doubted =
+        writers.values().stream()
+            .filter(writer -> writer.receipted > 0)
+            .map(writer -> writer.key.conversation())
+            .collect(toCollection(LinkedHashSet::new));
     for (WriterProgress writer : List.copyOf(writers.values())) {
-      writer.attempts = 0;
-      startAgain(writer);
+      if (doubted.contains(writer.key.conversation())) {
+        remove(writer);
+        lines.leave(writer, true);
+      } else {
+        writer.attempts = 0;
+        writer.stuckSinceNanos = null;
+        startAgain(writer);
+      }
     }
+    doubted.forEach(id -> found(term.ledger().conversation(id)));
   }
 
   public void hostKeepsOrder() {
@@ -485,7 +518,7 @@ public final class Submitter {
       leaveLine(writer, false);
       return;
     }
-    writer.sent = 0;
+    writer.sent = isStopped(writer) ? writer.receipted : 0;
     writer.waitingSinceNanos = term.loop().nanos();
     retry.roughlyWithin(PATIENCE_NANOS);
     send(writer);

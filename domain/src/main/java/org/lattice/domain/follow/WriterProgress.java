@@ -1,5 +1,6 @@
 package org.lattice.domain.follow;
 
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
 
 /** How far one writer's deltas have got towards the host. They themselves are in the outbox. */
@@ -11,6 +12,12 @@ final class WriterProgress {
 
   /** In a stopped copy: the number up to which nothing need wait for its deltas. */
   long passed;
+
+  /** The number in the host's last receipt on this connection. */
+  long receipted;
+
+  /** Since when its receipts have left out the same delta, or null. */
+  @Nullable Long stuckSinceNanos;
 
   /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
   long hurriedFirst;

@@ -109,7 +109,10 @@ public final class Reception implements Ledger.Listener {
         send(refusal);
         continue;
       }
-      boolean backlog = i + 1 < count && deltas.get(i + 1).writer().equals(delta.writer());
+      boolean backlog =
+          i + 1 < count
+              && deltas.get(i + 1).writer().equals(delta.writer())
+              && submission.getDeltas(i + 1).getConversation().equals(id);
       SubmittedDelta sent = submission.getDeltas(i);
       WriterId follows =
           sent.hasFollows() ? new WriterId(delta.writer().author(), sent.getFollows()) : null;
@@ -121,15 +124,12 @@ public final class Reception implements Ledger.Listener {
   }
 
   private void sendReceipt(PeerChannel link, ConversationCopy copy, WriterId writer) {
-    long saved = term.ledger().documents().of(copy).lastNumber(writer);
-    if (saved > 0) {
-      link.out()
-          .addReceiptsBuilder()
-          .setConversation(copy.id())
-          .setAuthor(writer.author())
-          .setWriter(writer.id())
-          .setNumber(saved);
-    }
+    link.out()
+        .addReceiptsBuilder()
+        .setConversation(copy.id())
+        .setAuthor(writer.author())
+        .setWriter(writer.id())
+        .setNumber(term.ledger().documents().of(copy).lastNumber(writer));
   }
 
   @Override

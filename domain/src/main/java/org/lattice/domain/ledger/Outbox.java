@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,11 +88,22 @@ public final class Outbox {
     return runs.keySet();
   }
 
-  /** Every delta, in the order of holding. */
+  /**
+   * Every delta, in the order of holding. Where that is not known, changes of people come as early
+   * as they can, so that text stays behind a removal.
+   */
   public List<Delta> inOrder() {
+    Map<WriterId, Long> lastChanges = new HashMap<>();
+    changes.stream()
+        .takeWhile(held -> held.place == 0)
+        .forEach(held -> lastChanges.put(held.delta.writer(), held.delta.number()));
     return runs.values().stream()
         .flatMap(run -> run.deltas.values().stream())
-        .sorted(Comparator.comparingLong(Held::place))
+        .sorted(
+            Comparator.comparingLong(Held::place)
+                .thenComparing(
+                    held ->
+                        held.delta.number() > lastChanges.getOrDefault(held.delta.writer(), 1L)))
         .map(Held::delta)
         .toList();
   }
