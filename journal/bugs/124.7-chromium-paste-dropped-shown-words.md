@@ -4,12 +4,12 @@
 
 **Cause.** The reader passed over fields, drawings and all of an invisible element.
 
-**Fix.** `html-fields.ts` reads the two forms of the copy in step, and gives each field, menu or drawing what the plain text has in its place. It does so only if all other words match. Passwords, placeholders and hidden fields stay out. An invisible element is searched for parts with `visibility: visible`.
+**Fix.** An invisible element is searched for parts with `visibility: visible`.
 
-**Wrong guess.** That the value could be read from the HTML. Chromium copies an input's first value, not what was typed there, and a textarea as empty.
+**Test.** clients/chromium_paste_drops_a_visible_child_of_an_invisible_element.mjs and a row in typed-and-pasted.test.ts, which failed first.
 
-**Test.** clients/chromium_paste_drops_shown_words.mjs and rows in typed-and-pasted.test.ts, which failed first.
+**Wrong guess.** That a field's value could be read from the HTML. Chromium copies an input's first value, not what was typed there, and a textarea as empty.
 
-**Cost.** A chart's labels are now pasted with the words around it. A field that touches a word is parted from it by a blank.
+**Tried and undone.** da02345b read the two forms of the copy in step, and gave each field, menu or drawing what the plain text had in its place, if all other words matched. That cut figures and moved them to other fields (130.1), and brought in words that the page did not show (130.3). Wrong figures are worse than missing ones, and no time was left for another fix and its tester. Pasting the plain text instead would bring in hidden words too.
 
-**Open.** Fields are still left out where their words cannot be placed: beside an empty field, when a field's line starts like the words after it, or when the plain text has words that the HTML lacks, such as a file chooser's. A guess could put a figure in the wrong column, and pasting the plain text instead would bring in hidden words, so neither was written. Firefox's copies are read as before. clients/chromium_paste_drops_fields_that_it_cannot_place.mjs is tagged `known issue`.
+**Open.** The words of fields and drawings are left out. clients/chromium_paste_drops_shown_words.mjs and clients/chromium_paste_drops_fields_that_it_cannot_place.mjs, whose fields that attempt could not place either, are tagged `known issue`.

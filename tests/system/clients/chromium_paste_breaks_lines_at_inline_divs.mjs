@@ -1,5 +1,6 @@
-// In Chromium, a line with a `div` that is shown inline, as a chip or a name often is, is saved as three lines. A span that starts with two
-// `br`, or a nested one, still gains a line. With --control the inline element is a span.
+// In Chromium, a line with a `div` that is shown inline, as a chip or a name often is, is saved as three lines.
+// With --control the inline element is a span.
+// Tags: known issue
 import http from "node:http";
 import { chromium, using } from "../harness/pages.mjs";
 import { control, run, show } from "../harness/rig.mjs";
@@ -9,8 +10,6 @@ const PORT = Number(process.env.BASE_PORT ?? 24100) + 90;
 const PAGES = [
   [".c{display:inline}", `rm -rf /tmp/<${control ? "span" : "div"} class=c>cache</${control ? "span" : "div"}>/old now`, /^rm -rf \/tmp\/cache\/old now$/],
   [".c{display:inline-block}", `Ask <${control ? "span" : "div"} class=c>@bob</${control ? "span" : "div"}> to look`, /^Ask.@bob.to look$/],
-  [control ? "" : "#all{white-space:pre-wrap}", "<span>a b</span><span><br><br>c d</span>", /^a b\n\nc d$/],
-  [control ? "" : "#all{white-space:pre-wrap}", "<span>a b</span><span><span><br></span>c d</span>", /^a b\nc d$/],
 ];
 
 await run(async (federation) => {

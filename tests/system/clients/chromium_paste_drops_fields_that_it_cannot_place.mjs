@@ -1,5 +1,5 @@
 // In Chromium, a field's words are left out of a paste if an empty field is beside it, or if one of its lines starts like the words after it.
-// With --control neither is so.
+// With --control the words are in a span.
 // Tags: known issue
 import http from "node:http";
 import { chromium, using } from "../harness/pages.mjs";
@@ -8,8 +8,8 @@ import { control, run, show } from "../harness/rig.mjs";
 const PORT = Number(process.env.BASE_PORT ?? 24100) + 90;
 /** The style sheet, what is copied, and a pattern for what may be saved. */
 const PAGES = [
-  ["", `<p>Set <input value="${control ? 1 : ""}"><input value=42> workers</p>`, /42/],
-  ["", `<p>Notes</p><textarea>${control ? "Mailed" : "Sent"} my notes</textarea><p>Sent</p>`, /my notes/],
+  ["", `<p>Set <input value="">${control ? "<span>42</span>" : "<input value=42>"} workers</p>`, /42/],
+  ["", `<p>Notes</p>${control ? "<span>Sent my notes</span>" : "<textarea>Sent my notes</textarea>"}<p>Sent</p>`, /my notes/],
 ];
 
 await run(async (federation) => {

@@ -1,5 +1,6 @@
-// In Chromium, words that the page shows in a field, a drawing or a child of an invisible element are left out of a paste without a notice,
-// though the plain text has them. With --control they are in a span.
+// In Chromium, words that the page shows in a field or a drawing are left out of a paste without a notice, though the plain text has them.
+// With --control they are in a span.
+// Tags: known issue
 import http from "node:http";
 import { chromium, using } from "../harness/pages.mjs";
 import { control, run, show } from "../harness/rig.mjs";
@@ -10,7 +11,6 @@ const PAGES = [
   ["", `<p>Set ${control ? "<span>42</span>" : "<input value=42>"} workers</p>`, /42/],
   ["", `<p>Notes</p>${control ? "<span>my notes</span>" : "<textarea>my notes</textarea>"}<p>Sent</p>`, /my notes/],
   ["", `<p>Status ${control ? "<span>FAILED</span>" : "<svg width=80 height=20><text y=15>FAILED</text></svg>"} today</p>`, /FAILED/],
-  [control ? "" : "#all>div{visibility:hidden}#all span{visibility:visible}", "<p>Please</p><div><span>do not</span></div><p>restart</p>", /do not/],
 ];
 
 await run(async (federation) => {

@@ -151,11 +151,6 @@ const boxes = (...all: string[]) =>
 
 const prose = (...all: string[]) => boxes(...all).replaceAll("space:pre", "space:normal");
 
-/** As Chromium copies a piece of a line that has an element in it. */
-const amid = (before: string, html: string, after: string) => prose(before) + html + prose(after);
-const chip = (text: string, style = "") =>
-  `<div style="display:inline-block;${style}">${text}</div>`;
-
 const PASTED: [html: string, lines: string[], text?: string][] = [
   // As Firefox copies them, with nothing of what the page's style sheets say.
   ["<div class=log>  a  b\n\n  <b>c</b>\td</div>", ["  a  b", "", "  c\td"], "  a  b\n\n  c\td"],
@@ -181,19 +176,7 @@ const PASTED: [html: string, lines: string[], text?: string][] = [
   [prose("pro", "duct"), ["product"], "product"],
   [boxes("a b", "<br><br>c d"), ["a b", "", "c d"], "a b\n\nc d"],
   [boxes("a b", "<i><br></i>c d"), ["a b", "c d"], "a b\nc d"],
-  [amid("rm /", chip("tmp"), "/old"), ["rm /tmp/old"], "rm /tmp/old"],
-  [amid("Ask ", chip("Bo", "padding:4px"), ", now"), ["Ask Bo, now"], "Ask Bo, now"],
-  [amid("1", chip("2", "margin:4px"), "3"), ["1", "2", "3"], "123"],
-  [amid("1%", chip("2"), "-3"), ["1%", "2", "-3"], "1%\n2\n-3"],
-  [chip("1") + chip("2"), ["1", "2"], "12"],
   [prose("12", "34").replaceAll("white", "display:table-cell;white"), ["12 34"]],
-  [amid("Set ", "<input style value=1>", ", go"), ["Set 42, go"], "Set \n42\n, go"],
-  [amid("a", "<input style><input style>", "b"), ["a 1 2 b"], "a\n1\n2\nb"],
-  [amid("a", "<textarea style></textarea>", "d"), ["a", " b", "c", "d"], "a\n b\nc\nd"],
-  [amid("a ", "<svg style><text>b</text></svg>", " c"), ["a b c"], "a \nb\n c"],
-  [amid("ls ", "<input style='opacity:0'>", "-l"), ["ls -l"], "ls \n; rm\n-l"],
-  [amid("a ", "<input style placeholder=b>", " c"), ["a c"], "a \nb\n c"],
-  [amid("a ", "<input style>", " c"), ["a c"], "a \nb\n c and more"],
   ['a<p style="visibility:hidden">x<b>x<i style="visibility:visible">b</i></b></p>', ["a", "b"]],
   // The plain text of mail may be wrapped, and that of a flex row has a line for each box.
   ["<p>a b</p>", ["a b"], "a\nb"],

@@ -1,7 +1,5 @@
 // Reads pasted HTML into flat lines. Only text, known styles and safe links get through.
 import type { Mark, Node as EditorNode } from "prosemirror-model";
-import { chipsIn } from "./html-chips";
-import { fillFields } from "./html-fields";
 import { areLinesOfCode, keepWordsApart } from "./html-grids";
 import { isItemMark, itemOf, labelOf, looseBoxOf, numbersOf, markOf } from "./html-items";
 import { formulaText, type Script, scriptText } from "./html-scripts";
@@ -94,10 +92,9 @@ export function readHtml(html: string, text = ""): Pasted {
     it instanceof Element ? !it.matches("[style], meta, style, br") : isLaidOut(it),
   );
   const plain = new PlainCopy(lacksStyles && !root.querySelector(OWN_LINE) ? text : "");
-  const reader = new Reader(classStylesIn(root), plain, chipsIn(root, lacksStyles ? "" : text));
+  const reader = new Reader(classStylesIn(root), plain);
   const areLines = areLinesOfCode(root, text);
   if (!areLines && !lacksStyles) keepWordsApart(root, text);
-  if (!lacksStyles) fillFields(root, text);
   reader.children(root, {
     attrs: PLAIN_LINE,
     marks: [],
@@ -141,7 +138,6 @@ class Reader implements Pasted {
   constructor(
     private readonly classStyles: ClassStyles,
     private readonly plain: PlainCopy,
-    private readonly chips: ReadonlySet<Element>,
   ) {}
 
   children(parent: Node, context: Context): void {
@@ -246,7 +242,6 @@ class Reader implements Pasted {
     else if (tag === "rt") this.text(`(${element.textContent})`, context);
     else if (tag === "br") this.lineBreak(element, context);
     else if (tag === "td" || tag === "th") this.cell(element, context, outer);
-    else if (this.chips.has(element) && !outer.parting) this.inline(element, context, outer);
     else if (BLOCKS.has(tag) || style.display === "block" || outer.parting === "line")
       this.block(element, context, outer);
     else if (this.isBlockByClass(element, style, outer)) this.block(element, context, outer);
@@ -338,7 +333,7 @@ class Reader implements Pasted {
   }
 
   private script(element: HTMLElement, context: Context, script: Script): void {
-    const inner = new Reader(this.classStyles, this.plain, this.chips);
+    const inner = new Reader(this.classStyles, this.plain);
     inner.children(element, context);
     inner.finish();
     const pieces = inner.lines.flatMap((line) => line.children);

@@ -47,22 +47,6 @@ export class PlainCopy {
     return breaks;
   }
 
-  /** Moves to the next line that starts with these words, and returns what came before it. */
-  passUntilLine(words: string): string {
-    const { text, position } = this;
-    for (const [line] of text.slice(position).matchAll(/[^\n]*\n?/g)) {
-      if (line.trimStart().startsWith(words)) break;
-      this.position += line.length;
-    }
-    return text.slice(position, this.position);
-  }
-
-  passRest(): string {
-    const rest = this.text.slice(this.position);
-    this.position = this.text.length;
-    return rest;
-  }
-
   /** Moves past these words if they come soon, as after a quotation mark or a picture's title. */
   seek(words: string): void {
     const near = this.text.slice(this.position, this.position + MAX_SURPLUS + words.length);
