@@ -135,11 +135,6 @@ test("typing and changes of other people do not wait for a role change", async (
   expect(bob.link.deltas).toHaveLength(4);
 });
 
-function mention({ conversation, message }: Tab, whom: string): void {
-  const spans = [{ text: "@", attributes: new Map([["mention", whom]]) }];
-  conversation.edit((edits) => edits.insert(message, undefined, spans));
-}
-
 /** Opens the socket, and lets the host read nothing. */
 async function connect({ link }: Tab): Promise<void> {
   link.upload();
@@ -153,47 +148,6 @@ async function holdLast({ link }: Tab): Promise<void> {
 }
 
 const kindsSent = ({ link }: Tab) => link.deltas.map(({ ops }) => ops.at(-1)?.kind.case);
-
-test.each([DAN, "everyone"])("a mention of %s waits until the invitation is held", async (whom) => {
-  bob.cut();
-  bob.type(" one");
-  bob.conversation.invite(DAN, "editor");
-  bob.type(" two");
-  mention(bob, CAROL);
-  mention(bob, whom);
-  await vi.advanceTimersByTimeAsync(0);
-  await connect(bob);
-  expect(kindsSent(bob)).toEqual(["edit", "edit", "edit", "setParticipant"]);
-  await holdLast(bob);
-  expect(kindsSent(bob).slice(4)).toEqual(["edit"]);
-});
-
-test("a gathered mention follows its invitation in the next client too", async () => {
-  host.gatherMs = 500;
-  bob.type(" one");
-  await settle(bob);
-  bob.cut();
-  bob.type(" two");
-  bob.conversation.invite(DAN, "editor");
-  mention(bob, DAN);
-  bob.type(" three");
-  const next = new Tab(host, BOB);
-  await settle(next);
-  next.adopt(bob.close());
-  await vi.advanceTimersByTimeAsync(0);
-  expect(kindsSent(next)).toEqual(["setParticipant"]);
-  await settle(next);
-  expect([host.text, next.conversation.saveState]).toEqual(["@Start one two three", "saved"]);
-});
-
-test("a mention goes on once its invitation is refused", async () => {
-  bob.mayBeRefused = true;
-  bob.conversation.invite(DAN, "editor");
-  host.refused.add(bob.stored[0]?.writer ?? 0);
-  mention(bob, DAN);
-  await settle(bob);
-  expect(host.text).toBe("@Start");
-});
 
 test.each(["this", "the next"])(
   "a step down waits in %s client until the typing before it is held",
@@ -305,18 +259,6 @@ test.each(["saved", "unsent", "refused"])(
     expect(stopped.conversation.saveState).toBe(fate === "refused" ? "refused" : "saved");
   },
 );
-
-test("a stopped tab's mention holds nothing up", async () => {
-  const [stopped, next] = await twoTabs();
-  stopped.conversation.invite(DAN, "editor");
-  mention(stopped, DAN);
-  next.conversation.edit((edits) => edits.removeParticipant(BOB));
-  await runAlone(next);
-  expect(changesOfPeople()).toEqual([
-    [DAN, "editor"],
-    [BOB, undefined],
-  ]);
-});
 
 test("a stopped tab's changes are repeated in turn, with the typing before them, across a lost socket", async () => {
   const [stopped, next] = await twoTabs();

@@ -2,7 +2,6 @@ import { loadAuthorships, noteAuthorship } from "../document/authorship";
 import { decodeChange } from "../document/codec";
 import { checkParticipant, Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
-import { mentionsIn } from "../document/mentions";
 import type { Change, Role } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
@@ -13,7 +12,7 @@ import { type Place, placeIn, Presence, samePlace } from "./presence";
 import { invitation, roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
-import { callsAny, changesPeople } from "./turns";
+import { changesPeople } from "./turns";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
 import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
 
@@ -111,7 +110,7 @@ export class Conversation {
     return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
   }
 
-  /** Whether a change of participants or a guest's mention, and its writer's later edits, wait for their turn to be sent. */
+  /** Whether a change of participants, and its writer's later edits, wait for their turn to be sent. */
   get awaitsTurn(): boolean {
     return this.parts.outbox.of(this.id).some(({ outOfTurn }) => outOfTurn.length > 0);
   }
@@ -160,9 +159,7 @@ export class Conversation {
         const deltas = outbox.isGathering(writer.id)
           ? writer.extend(edits.ops, head, edits.document)
           : writer.edit(edits.ops, head, edits.document);
-        const mentioned = edits.ops.flatMap(({ op }) => mentionsIn(op));
-        const callsGuest = mentioned.length > 0 && callsAny(mentioned, this.waitingRoles);
-        if (callsGuest || edits.ops.some(changesPeople)) outbox.submitInTurn(deltas);
+        if (edits.ops.some(changesPeople)) outbox.submitInTurn(deltas);
         else for (const delta of deltas) outbox.submit(delta);
       }
     });

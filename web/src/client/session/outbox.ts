@@ -179,7 +179,7 @@ export class Outbox {
     if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
   }
 
-  /** As `submit`, for deltas that change participants, or mention someone who is being invited. */
+  /** As `submit`, for deltas that change participants. */
   submitInTurn(submissions: readonly Submission[]): void {
     const turn = this.nextTurn();
     for (const submission of submissions) this.submit({ ...submission, turn });

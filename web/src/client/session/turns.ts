@@ -3,7 +3,6 @@
 // Text has a turn only where its order against such a change matters.
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
-import { EVERYONE, mentionsIn } from "../document/mentions";
 import type { Op, Role } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./writer";
@@ -13,7 +12,6 @@ interface People {
   readonly roles: ReadonlyMap<string, Role | undefined>;
   /** Whether its author is one of them, and so may gain or lose the right to change the others. */
   readonly hasAuthor: boolean;
-  readonly mentioned: readonly string[];
 }
 
 const decoded = new WeakMap<Uint8Array, People>();
@@ -22,29 +20,16 @@ export function changesPeople({ op }: { readonly op: Op }): boolean {
   return op.kind === "setParticipant" || op.kind === "removeParticipant";
 }
 
-/** Whether its delta may have been given a turn. */
-export function bearsOnPeople(local: { readonly op: Op }): boolean {
-  return changesPeople(local) || mentionsIn(local.op).length > 0;
-}
-
-/** Whether these mentions call someone who has one of these roles. */
-export function callsAny(mentioned: readonly string[], roles: People["roles"]): boolean {
-  return mentioned.some((whom) =>
-    whom === EVERYONE ? [...roles.values()].some(Boolean) : roles.get(whom),
-  );
-}
-
 export function peopleIn({ bytes }: Submission): People {
   const known = decoded.get(bytes);
   if (known) return known;
-  const delta = fromBinary(DeltaSchema, bytes);
-  const ops = delta.ops.map(decodeOp);
+  const { author, ops } = fromBinary(DeltaSchema, bytes);
   const roles = new Map<string, Role | undefined>();
-  for (const op of ops) {
+  for (const op of ops.map(decodeOp)) {
     if (op.kind === "setParticipant") roles.set(op.address, op.role);
     if (op.kind === "removeParticipant") roles.set(op.address, undefined);
   }
-  const people = { roles, hasAuthor: roles.has(delta.author), mentioned: ops.flatMap(mentionsIn) };
+  const people = { roles, hasAuthor: roles.has(author) };
   decoded.set(bytes, people);
   return people;
 }
@@ -62,8 +47,8 @@ export function withTurn(stored: Submission): Submission {
 
 /** Whether it may be waiting only for another delta to be held. */
 export function mayFollowHeld(submission: Submission): boolean {
-  const { roles, hasAuthor, mentioned } = peopleIn(submission);
-  return roles.size === 0 || hasAuthor || mentioned.length > 0;
+  const { roles, hasAuthor } = peopleIn(submission);
+  return roles.size === 0 || hasAuthor;
 }
 
 /**
@@ -78,7 +63,6 @@ export function mustFollow(
   if (earlier.writer === later.writer || (earlier.turn ?? Infinity) >= (later.turn ?? 0))
     return false;
   const [one, other] = [peopleIn(later), peopleIn(earlier)];
-  if (callsAny(one.mentioned, other.roles) && !isHeld(earlier)) return true;
   if ((one.roles.size === 0 || other.roles.size === 0) && isHeld(earlier)) return false;
   return (
     one.hasAuthor || other.hasAuthor || [...one.roles.keys()].some((it) => other.roles.has(it))

@@ -7,7 +7,7 @@ import type { LocalDocument, LocalOp } from "../document/local-document";
 import { isRoleChangeMark, randomId } from "../document/ops";
 import { type Arrivals, type Shift, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
-import { bearsOnPeople } from "./turns";
+import { changesPeople } from "./turns";
 
 const LINK_BYTES = 16;
 /** Each keystroke encodes and stores a gathered delta again, so it stays small. */
@@ -103,8 +103,8 @@ export class Writer {
     const newest = this.unconfirmed.get(this.lastNumber) ?? [];
     const all = [...newest, ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
-    // A change of participants, or a mention, keeps the turn that it was given.
-    const isFull = items > MOST_GATHERED_ITEMS || newest.some(bearsOnPeople);
+    // A change of participants keeps the turn that it was given.
+    const isFull = items > MOST_GATHERED_ITEMS || newest.some(changesPeople);
     if (ops.length === 0 || isFull || !this.beforeNewest) return this.edit(ops, base, document);
     this.lastNumber--;
     this.previous = this.beforeNewest;

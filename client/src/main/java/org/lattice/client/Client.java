@@ -52,7 +52,6 @@ public final class Client {
   private final List<Writer> heldBack = new ArrayList<>(0);
 
   private Credentials credentials;
-  private long serials;
   private boolean flushQueued;
   private boolean watchingInbox;
 
@@ -180,10 +179,6 @@ public final class Client {
     return loop;
   }
 
-  long nextSerial() {
-    return ++serials;
-  }
-
   Subscriptions subscriptions() {
     return subscriptions;
   }
@@ -216,23 +211,18 @@ public final class Client {
         .toList();
   }
 
-  /** Whether a change of participants, or a mention, must wait for another writer's change. */
+  /** Whether a change of participants must wait for an earlier writer's. */
   boolean holdsBack(Writer writer, Delta delta) {
-    boolean waits = writer.awaitsGuests(delta) || followsEarlierChange(writer, delta);
-    if (waits && !heldBack.contains(writer)) {
-      heldBack.add(writer);
-    }
-    return waits;
-  }
-
-  private boolean followsEarlierChange(Writer writer, Delta delta) {
     for (Writer earlier : writers.values()) {
       if (earlier == writer) {
         break;
       }
       if (earlier.conversation().equals(writer.conversation())
           && Turns.changesPeople(delta)
-          && earlier.precedes(writer, delta)) {
+          && earlier.precedes(delta)) {
+        if (!heldBack.contains(writer)) {
+          heldBack.add(writer);
+        }
         return true;
       }
     }

@@ -8,13 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Change;
 import org.lattice.document.Conversation;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
-import org.lattice.document.Mentions;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
@@ -153,7 +151,6 @@ public final class OpenConversation {
    * Adds someone through a writer of its own. So if the host refuses that, as for a misspelt
    * address, it refuses no other edit with it. The document lists them once it is saved. Until the
    * listener has its answer, no edit may change them or this account, since it could overtake this.
-   * An edit that mentions them is sent once this is held or has its answer.
    *
    * @throws IllegalStateException unless {@link #isEditable}, or inside {@link #edit}
    */
@@ -179,33 +176,11 @@ public final class OpenConversation {
   private long send(Editor editor) {
     if (!editor.ops.isEmpty()) {
       refused = false;
-      followInvitations(editor.ops);
       writer.draft().add(editor.ops, version, hash);
       editor.ops.clear();
       client.wrote(writer);
     }
     return writer.draft().number();
-  }
-
-  /** A mention that overtook its invitation would call nobody. */
-  private void followInvitations(List<Op> ops) {
-    if (invitations.isEmpty()) {
-      return;
-    }
-    List<Writer> unheld =
-        Mentions.madeBy(ops).stream()
-            .map(Mentions.Made::whom)
-            .distinct()
-            .flatMap(
-                whom ->
-                    whom.equals(Mentions.EVERYONE)
-                        ? invitations.values().stream()
-                        : Stream.ofNullable(invitations.get(whom)))
-            .filter(own -> own.state() == SaveState.ON_DEVICE)
-            .toList();
-    if (!unheld.isEmpty()) {
-      writer.follow(unheld);
-    }
   }
 
   /** Keeps the next edit out of the delta that holds the last one. */

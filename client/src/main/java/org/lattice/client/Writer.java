@@ -52,12 +52,6 @@ final class Writer {
   /** From the oldest unsaved delta on, without gaps, even where answers came out of order. */
   private final NavigableMap<Long, Pending> pending = new TreeMap<>();
 
-  /** By the number of an unsent delta: the invitations of those whom it mentions. */
-  private final NavigableMap<Long, List<Writer>> guests = new TreeMap<>();
-
-  /** Higher in each writer that the client makes later. */
-  private final long serial;
-
   private long totalBytes;
   private long answeredBytes;
   private long nextToSend;
@@ -71,7 +65,6 @@ final class Writer {
     this.conversation = conversation;
     this.id = id;
     this.listener = listener;
-    this.serial = client.nextSerial();
     this.throttle = new Throttle(client.loop(), () -> client.flushSoon(this));
   }
 
@@ -155,7 +148,6 @@ final class Writer {
         if (client.holdsBack(this, next.delta)) {
           return;
         }
-        guests.remove(next.delta.number());
         next.sent = true;
         next.sentNanos = throttle.sent();
       }
@@ -168,30 +160,10 @@ final class Writer {
     }
   }
 
-  /** The next edit starts a delta, which is not sent until these are held or have their answers. */
-  void follow(List<Writer> invitations) {
-    draft.seal();
-    guests.put(draft.sealedNumber() + 1, invitations);
-  }
-
-  boolean awaitsGuests(Delta delta) {
-    List<Writer> invitations = guests.get(delta.number());
-    return invitations != null
-        && invitations.stream().anyMatch(it -> it.state() == SaveState.ON_DEVICE);
-  }
-
   /** Whether a later writer's delta must wait for an answer to this one's. */
-  boolean precedes(Writer later, Delta delta) {
+  boolean precedes(Delta later) {
     draft.seal();
-    return pending.values().stream()
-        .takeWhile(it -> !isKnownToFollow(it.delta, later))
-        .anyMatch(it -> !it.saved && Turns.mustFollow(delta, it.delta));
-  }
-
-  /** If that writer waited for this delta, or for any behind it, they could wait in a circle. */
-  private boolean isKnownToFollow(Delta delta, Writer other) {
-    return guests.getOrDefault(delta.number(), List.of()).stream()
-        .anyMatch(invitation -> invitation.serial >= other.serial);
+    return pending.values().stream().anyMatch(it -> !it.saved && Turns.mustFollow(later, it.delta));
   }
 
   /** For how much longer the draft gathers, or 0. */

@@ -1,20 +1,12 @@
 package org.lattice.client;
 
-import static com.google.protobuf.ByteString.EMPTY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.client.World.MESSAGE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.World.User;
-import org.lattice.document.Attributes;
-import org.lattice.document.Delta;
-import org.lattice.document.EncodedOp;
-import org.lattice.document.Mentions;
-import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 
@@ -247,42 +239,6 @@ class SavingTest {
     world.settle();
     assertThat(made.saveState()).isEqualTo(SaveState.SAVED);
     assertThat(made.document().participants()).containsEntry("dave@d.test", Role.READER);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"dave@d.test", Mentions.EVERYONE})
-  void aMentionWaitsUntilItsInvitationIsHeld(String whom) {
-    world.server.hostReachable = false;
-    bob.append("a");
-    bob.conversation.invite("dave@d.test", Role.READER);
-    bob.conversation.edit(e -> e.insert(MESSAGE, 1, "@", Attributes.of(Mentions.KEY, whom)));
-    world.settle();
-    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.HELD);
-
-    world.server.healHost();
-    world.assertEveryoneSees("a@");
-    assertThat(world.server.history)
-        .extracting(entry -> Turns.changesPeople(entry.delta()))
-        .endsWith(false, true, false);
-  }
-
-  @Test
-  void anInvitationDoesNotWaitForWhatFollowsItsMention() {
-    ann.client.disconnect();
-    ann.append("a");
-    var erin = new Op.SetParticipant("erin@e.test", Role.READER);
-    var own = new Op.SetParticipant(ann.client.address(), Role.OWNER);
-    var id = new WriterId(ann.client.address(), 5);
-    var ops = List.of(new EncodedOp(own), new EncodedOp(erin));
-    Delta stored =
-        Delta.join(id, 1, ann.conversation.version(), ann.conversation.hash(), EMPTY, ops);
-    ann.client.resend(new Unsaved(FakeServer.ID, List.of(stored)), ann);
-    ann.conversation.invite("dave@d.test", Role.READER);
-    ann.conversation.edit(
-        e -> e.insert(MESSAGE, 1, "@", Attributes.of(Mentions.KEY, "dave@d.test")));
-    ann.conversation.edit(e -> e.setParticipant("fay@f.test", Role.READER));
-    ann.client.connect();
-    world.assertEveryoneSees("a@");
   }
 
   @Test
