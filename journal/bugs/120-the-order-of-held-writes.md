@@ -26,13 +26,15 @@ A tester, also a model, had 30 minutes on them. The first four were new.
 
 | Bug | How it showed | Cause | Fix |
 |---|---|---|---|
-| 126.1 | In a forked copy, a removal was never sent. | It waited for a key that the host could not save, having lost the one before. | A wait ends once receipts have left out the same delta for 10 s. |
+| 126.1 | In a forked copy, a removal was never sent. | It waited for a key that the host could not save, having lost the one before. | A wait ends if a receipt shows such a gap. |
 | 126.2 | Departures from stopped copies hung. | One key gives one writer in several conversations, and only the last got a receipt. | Runs are told apart by conversation too. |
 | 126.4 | Text passed a removal that 0.4.0 had held. | I had deleted the guess for deltas with no stored place as well. | It is back for those. |
 | 126.3 | An invitation is refused as `removed`, if the author's held invitation of that person in another role was refused. | The fix of 123.3. | Open, with its script as a known issue. The follower cannot know which of the two stories it is in, and letting a removed person back is worse. |
 | 126.5 | After the host's restore, a stopped copy's text passed a removal. | What had passed was sent again in no order. | After receipts, a new connection lines the conversation up anew. |
 
 The tester saw each script fail.
+
+The next tester broke my first fix of 126.1, which gave a writer up after 10 s without progress. A host with a stalled disk then swapped posts (127.1), and the given-up writers did not line up anew when a fork was mended (127.2). A run behind a gap was also repeated whole for good (127.3). The timer is deleted: only a gap ends a wait, it counts as a receipt on a new connection, and such a run repeats 16 deltas. No tester has tried that.
 
 ## What remains
 

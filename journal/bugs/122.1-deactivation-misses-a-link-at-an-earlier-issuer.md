@@ -6,7 +6,7 @@
 
 **Cause.** Only the present issuer's link was followed.
 
-**Fix.** Unless the user's own account has the link at the present issuer, `active` and `DELETE` also act on accounts that have the subject at another, and no user of their own. A new provider may have given that subject to someone else. So such an account is enabled only when a user who had left comes back.
+**Fix.** Unless the user's own account has the link at the present issuer, `active` and `DELETE` also act on accounts that have the subject at another, and no user of their own. A new provider may have given that subject to someone else. So no activation enables such an account, and the operator does if its user comes back. At first a user's return did, and a tester showed that a newcomer with a reused id could pass for one (128.3, `newcomers_activation_enables_a_deleted_account.py`).
 
 **Test.** `leaver_keeps_a_moved_links_tokens_after_a_change_of_issuer.py`, which failed before.
 

@@ -2,7 +2,7 @@
 
 The operator has moved Ann's and Bea's links to other accounts, as docs/people.md says. The issuer
 changes. Before the accounts are linked again, Ann is deactivated and Bea is deleted. Ann comes
-back. Bea must not, though a new user gets her id.
+back, and the operator enables her. Bea must not, though a new user gets her id.
 
 --control: the nodes restart with the same issuer. --off: sign-on is taken out. --old: 0.4.0.
 """
@@ -51,6 +51,8 @@ client_secret = "client.secret"
     if still:
         return f"{still} have left, and their tokens still read"
     scim("PUT", "/" + ids["ann"], users["ann"] | {"active": True})
+    if not CONTROL:
+        node.cli("accounts", "enable", "ann")
     other = {"userName": "other@alpha.test", "externalId": "bea", "active": True}
     if not CONTROL:
         scim("PUT", "/" + scim("POST", "", other)["id"], other)

@@ -118,6 +118,31 @@ class OutlivedRestoreTest extends ShardStory {
     assertThat(hasTheMap).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "it keeps that disk's map, though the restored domain lists it",
+      withExceptions = AssertionError.class)
+  void oneThatIsAddedAgainCatchesUpWithADiskFromBefore() {
+    ByteString backup = growAndBackUp(false);
+    SimulatedNode again = sharded.nodes().get(ShardMap.SEATS);
+    SimulatedStorage old = again.storage().copy();
+    added().forEach(SimulatedNode::kill);
+    sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
+    again.restart(new SimulatedStorage(federation.scheduler()));
+    federation.runFor(ofSeconds(10));
+    sharded.call(root -> root.operator().addNode(sharded.member(again.number())));
+    federation.await("it has the map", () -> again.shards().map().stamp().equals(map().stamp()));
+
+    again.restart(old);
+    federation.runFor(ofSeconds(60));
+
+    String problem = again.shards().fence().describe();
+    if (problem != null) {
+      again.restart(new SimulatedStorage(federation.scheduler())); // So that the story ends.
+    }
+    assertThat(problem).isNull();
+  }
+
   /** Only its wall clock shows that a machine was suspended. */
   @Test
   void thoseThatWakeFromSuspensionHaveNoLease() {

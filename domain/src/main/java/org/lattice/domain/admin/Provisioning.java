@@ -244,8 +244,8 @@ public final class Provisioning {
     if (identity != null && holder == null && Boolean.FALSE.equals(active)) {
       Links.leaveWith(change, identity, user.getName());
     }
-    if (identity != null && active != null && !user.getName().equals(holder)) {
-      setActiveAtEarlierIssuers(change, user, identity, active);
+    if (identity != null && Boolean.FALSE.equals(active) && !user.getName().equals(holder)) {
+      deactivateAtEarlierIssuers(change, user, identity);
     }
     if (holder == null || holder.equals(user.getName())) {
       return null;
@@ -260,18 +260,15 @@ public final class Provisioning {
 
   /**
    * A link that was moved stays at its issuer until the operator links it again. The subject may
-   * now be someone else's, so only the return of a user who had left enables such an account.
+   * now be someone else's, so no activation enables such an account.
    */
-  private void setActiveAtEarlierIssuers(
-      AccountChange change, ResourceRow user, Identity identity, boolean active) {
-    if (active && !AccountRows.hasLeft(change.guarded().get(user.getName()))) {
-      return;
-    }
+  private void deactivateAtEarlierIssuers(
+      AccountChange change, ResourceRow user, Identity identity) {
     Store store = requireNonNull(domain.services()).ledger().store();
     for (String holder : Links.holdersElsewhere(store, change, identity)) {
       AccountRow.Builder row = change.guarded().get(holder).toBuilder();
       if (row.getResource().isEmpty() && !holder.equals(user.getName())) {
-        setActive(row, active);
+        setActive(row, false);
         change.put(holder, row);
       }
     }

@@ -175,12 +175,6 @@ final class Lines {
     return writer.place.follows;
   }
 
-  /** Whether the host may be keeping its first delta for another's. */
-  boolean isBehindAnother(WriterProgress writer) {
-    WriterProgress first = Iterables.getFirst(awaited.get(Line.of(writer)), null);
-    return first != null && first.place.ticket < writer.place.ticket;
-  }
-
   boolean waitsInLine(WriterProgress writer) {
     if (writer.place.ticket == 0) {
       return false;

@@ -275,23 +275,14 @@ public final class Submitter {
     if (writer == null || !isStopped(writer)) {
       return;
     }
-    long now = term.loop().nanos();
-    long saved = Math.clamp(receipt.getNumber(), 0, outbox(writer).lastNumber(id));
-    if (saved > writer.receipted) {
+    long last = outbox(writer).lastNumber(id);
+    long saved = Math.clamp(receipt.getNumber(), 0, last);
+    writer.behindGap = saved < last && outbox(writer).find(id, saved + 1) == null;
+    if (writer.behindGap) {
+      pass(writer, last);
+    } else if (saved > writer.receipted) {
       writer.receipted = saved;
-      writer.stuckSinceNanos = null;
       pass(writer, saved);
-    }
-    if (saved >= writer.mostSent || lines.isBehindAnother(writer)) {
-      writer.stuckSinceNanos = null;
-    } else if (writer.stuckSinceNanos == null) {
-      writer.stuckSinceNanos = now;
-    } else if (now - writer.stuckSinceNanos >= LONGEST_PATIENCE_NANOS) {
-      // The host takes it and does not save it, as when it has lost the delta before.
-      pass(writer, writer.mostSent);
-      if (saved == 0) {
-        leaveLine(writer, false);
-      }
     }
   }
 
@@ -310,7 +301,7 @@ public final class Submitter {
     // The host may have lost what it gave receipts for, so such a conversation lines up anew.
     Set<String> doubted =
         writers.values().stream()
-            .filter(writer -> writer.receipted > 0)
+            .filter(writer -> writer.receipted > 0 || writer.behindGap)
             .map(writer -> writer.key.conversation())
             .collect(toCollection(LinkedHashSet::new));
     for (WriterProgress writer : List.copyOf(writers.values())) {
@@ -319,7 +310,6 @@ public final class Submitter {
         lines.leave(writer, true);
       } else {
         writer.attempts = 0;
-        writer.stuckSinceNanos = null;
         startAgain(writer);
       }
     }
@@ -384,7 +374,9 @@ public final class Submitter {
     long window = writer.attempts > 0 ? LIVE_RUN : WINDOW_DELTAS;
     // In a stopped copy no answer would move the window on.
     long windowEnd =
-        isStopped(writer) ? Long.MAX_VALUE : outbox.lastNumber(id) - outbox.count(id) + window;
+        isStopped(writer) && !writer.behindGap
+            ? Long.MAX_VALUE
+            : outbox.lastNumber(id) - outbox.count(id) + window;
     List<Delta> unsent = new ArrayList<>();
     for (Delta delta : outbox.after(id, writer.sent)) {
       if (unsent.size() == limit || delta.number() > windowEnd || mustWait(writer, delta)) {

@@ -1,6 +1,5 @@
 package org.lattice.domain.follow;
 
-import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
 
 /** How far one writer's deltas have got towards the host. They themselves are in the outbox. */
@@ -16,8 +15,8 @@ final class WriterProgress {
   /** The number in the host's last receipt on this connection. */
   long receipted;
 
-  /** Since when its receipts have left out the same delta, or null. */
-  @Nullable Long stuckSinceNanos;
+  /** By that receipt the host has lost a delta before those that are held, and can save none. */
+  boolean behindGap;
 
   /** The number that was hurried when nothing was known of the writer's earlier ones, or 0. */
   long hurriedFirst;
