@@ -120,15 +120,15 @@ class OutlivedRestoreTest extends ShardStory {
 
   @Test
   @ExpectedToFail(
-      value = "it keeps that disk's map, though the restored domain lists it",
+      value = "it hears emptied nodes of that disk's map, and so is not alone with it",
       withExceptions = AssertionError.class)
-  void oneThatIsAddedAgainCatchesUpWithADiskFromBefore() {
+  void oneWithADiskFromBeforeCatchesUpBesideEmptiedOnes() {
     ByteString backup = growAndBackUp(false);
     SimulatedNode again = sharded.nodes().get(ShardMap.SEATS);
     SimulatedStorage old = again.storage().copy();
     added().forEach(SimulatedNode::kill);
     sharded.restoreFounders(List.of(backup), ShardMap.SEATS);
-    again.restart(new SimulatedStorage(federation.scheduler()));
+    added().forEach(node -> node.restart(new SimulatedStorage(federation.scheduler())));
     federation.runFor(ofSeconds(10));
     sharded.call(root -> root.operator().addNode(sharded.member(again.number())));
     federation.await("it has the map", () -> again.shards().map().stamp().equals(map().stamp()));
@@ -136,11 +136,11 @@ class OutlivedRestoreTest extends ShardStory {
     again.restart(old);
     federation.runFor(ofSeconds(60));
 
-    String problem = again.shards().fence().describe();
-    if (problem != null) {
+    boolean hasTheMap = again.shards().map().stamp().equals(map().stamp());
+    if (!hasTheMap) {
       again.restart(new SimulatedStorage(federation.scheduler())); // So that the story ends.
     }
-    assertThat(problem).isNull();
+    assertThat(hasTheMap).isTrue();
   }
 
   /** Only its wall clock shows that a machine was suspended. */
