@@ -579,12 +579,18 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 123.6 | [A node whose disk had failed refused every file as over its quota](123.6-dead-disk-refused-files-at-its-own-node.md) |
 | 123.7 and 123.8 | [One hung read stops a node's searches, or its inboxes (open)](123.7-hung-reads-stop-searches-and-inboxes.md) |
 | 124.1 | [A second tab's typing overtakes a removal that waits on the device (open)](124.1-second-tab-overtakes-a-waiting-removal.md) |
-| 124.2, 120.4 | [A mention overtook the invitation that waited in its client](124.2-mention-overtook-its-invitation.md) |
 | 124.3 | [An invitation that was repeated from `refused` let its guest into the old conversation](124.3-repeated-invitation-outlived-a-refused-creation.md) |
 | 124.4 | [Chromium's paste glued cells, paths and amounts (fixed in part)](124.4-chromium-paste-glued-cells-and-paths.md) |
-| 124.5 | [Chromium's paste gained line breaks](124.5-chromium-paste-gained-breaks.md) |
 | 124.6 | [Firefox's paste broke a line at a class that did not apply](124.6-firefox-paste-took-any-prefix-for-a-block.md) |
+| 124.2, 120.4 | [A mention overtakes the invitation that waits in its client (open)](124.2-mention-overtook-its-invitation.md) |
+| 124.5 | [Chromium's paste gained line breaks (fixed in part)](124.5-chromium-paste-gained-breaks.md) |
 | 124.7 | [Chromium's paste left out shown words (fixed in part)](124.7-chromium-paste-dropped-shown-words.md) |
+| 128 | [What the fixes of leavers and blocks missed (open)](128-what-the-fixes-of-leavers-missed.md) |
+| 130.1 | [Chromium's paste cut a field's figure and moved its rest](130.1-chromium-paste-cut-a-fields-figure.md) |
+| 130.2 | [Chromium's paste glued inline divs that stood apart](130.2-chromium-paste-glued-inline-divs.md) |
+| 130.3 | [Chromium's paste brought in unseen words of drawings and hints](130.3-chromium-paste-brought-in-unseen-words.md) |
+| 130.4, 130.5 | [A mention kept all later typing on the device while the host was away](130.4-mention-kept-typing-on-the-device.md) |
+| Seed 55001292 | [An added node with a disk from before a restore stays out (open)](seed-55001292-an-old-disk-beside-emptied-nodes.md) |
 | Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
 | 94 | [Calls that needed a document for no good reason](94-calls-without-the-document.md) |
