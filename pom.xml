@@ -20,6 +20,13 @@
     <module>trust</module>
     <module>protocol</module>
     <module>replication</module>
+    <module>base</module>
+    <module>link</module>
+    <module>ledger</module>
+    <module>federation</module>
+    <module>features</module>
+    <module>gateway</module>
+    <module>cluster</module>
     <module>domain</module>
     <module>network</module>
     <module>relay</module>

@@ -12,29 +12,13 @@
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
-      <artifactId>lattice-protocol</artifactId>
+      <artifactId>lattice-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.lattice</groupId>
-      <artifactId>lattice-replication</artifactId>
+      <artifactId>lattice-cluster</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.ibm.icu</groupId>
-      <artifactId>icu4j</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-analysis-icu</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
@@ -42,20 +26,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <importPaths>
-            <importPath>../document/src/main/protobuf</importPath>
-            <importPath>../trust/src/main/protobuf</importPath>
-            <importPath>../protocol/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -27,6 +27,7 @@ import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.MemoryStore;
+import org.lattice.platform.simulated.NoRelay;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.protocol.proto.ClientProto.Status;

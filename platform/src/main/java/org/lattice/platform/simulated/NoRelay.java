@@ -1,4 +1,4 @@
-package org.lattice.domain;
+package org.lattice.platform.simulated;
 
 import org.lattice.platform.RelayPort;
 import org.lattice.platform.Senders;

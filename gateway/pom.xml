@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.lattice</groupId>
+    <artifactId>lattice</artifactId>
+    <version>0.5.0</version>
+  </parent>
+  <artifactId>lattice-gateway</artifactId>
+  <description>Clients' connections, and the way from them to a shard.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.lattice</groupId>
+      <artifactId>lattice-features</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
