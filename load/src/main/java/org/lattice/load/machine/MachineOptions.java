@@ -33,6 +33,9 @@ public final class MachineOptions {
   @Option(names = "--worker-jvm", paramLabel = "FLAG", description = "The same for load workers.")
   List<String> workerFlags = new ArrayList<>();
 
+  @Option(names = "--stand-in-jvm", paramLabel = "FLAG", description = "The same for stand-ins.")
+  List<String> standInFlags = new ArrayList<>();
+
   @Option(
       names = "--node-cores",
       paramLabel = "N",

@@ -133,7 +133,7 @@ final class Processes {
     var flags =
         new ArrayList<>(
             ToolJvm.forStandIns(run, configs.size(), memoryShare(run.inventory().standIns())));
-    flags.addAll(flags(name, List.of()));
+    flags.addAll(flags(name, machine.options().standInFlags));
     standIns.add(
         new StandIns(new Child(name, ManagedProcess.tool(StandInMain.class, file, flags)), admins));
   }
