@@ -18,7 +18,7 @@ final class Presence {
   private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(12);
 
-  /** Two ends that follow edits. A writer who is in no message has none. */
+  /** Its ends follow edits. A caret needs only one, and a writer in no message has none. */
   private record Selection(long message, List<Anchor> ends, long atNanos) {
     void release() {
       ends.forEach(Anchor::release);
@@ -113,10 +113,11 @@ final class Presence {
     if (cursor.getVersion() != conversation.version() || document.message(message) == null) {
       return new Selection(0, List.of(), loop.nanos());
     }
+    Anchor head = document.remoteAnchor(message, cursor.getHead());
     List<Anchor> ends =
-        List.of(
-            document.remoteAnchor(message, cursor.getAnchor()),
-            document.remoteAnchor(message, cursor.getHead()));
+        cursor.getAnchor() == cursor.getHead()
+            ? List.of(head)
+            : List.of(document.remoteAnchor(message, cursor.getAnchor()), head);
     return new Selection(message, ends, loop.nanos());
   }
 

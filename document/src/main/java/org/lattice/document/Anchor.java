@@ -1,6 +1,5 @@
 package org.lattice.document;
 
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -8,57 +7,54 @@ import java.util.Objects;
  * that is deleted, so text inserted at the cursor goes to its right: after typing, move it.
  */
 public final class Anchor {
-  private final Message message;
-  private final List<Anchor> registry;
-  private int itemPosition;
+  private static final int RELEASED = -1;
 
-  Anchor(Message message, int itemPosition, List<Anchor> registry) {
+  private final Message message;
+  private final Anchors anchors;
+  private int positionAtRelease;
+  int slot;
+
+  Anchor(Message message, int itemPosition) {
     this.message = message;
-    this.itemPosition = itemPosition;
-    this.registry = registry;
+    anchors = message.anchors();
+    slot = anchors.add(this, itemPosition);
   }
 
   public long message() {
-    return message.info.id();
+    return message.id;
   }
 
   /** The visible position. */
   public int position() {
-    return message.items.liveBefore(itemPosition);
+    return message.items.liveBefore(itemPosition());
   }
 
   /** The position as the writer's next delta counts it, deleted items included. */
   public int itemPosition() {
-    return itemPosition;
+    return slot == RELEASED ? positionAtRelease : anchors.get(slot);
   }
 
   /** Moves to a visible position in the same message. */
   public void moveTo(int position) {
-    Objects.checkIndex(position, message.items.live() + 1);
-    itemPosition = message.items.afterLive(position);
-  }
-
-  /** Stops following edits. Until then, each edit of the conversation pays a little for this. */
-  public void release() {
-    registry.remove(this);
-  }
-
-  /** Follows an edit that counts all the items of {@code edited}. */
-  void follow(Message edited, Op.Edit edit) {
-    if (!edited.equals(message)) {
-      return;
+    int itemPosition = itemPositionOf(message, position);
+    if (slot == RELEASED) {
+      positionAtRelease = itemPosition;
+    } else {
+      anchors.set(slot, itemPosition);
     }
-    int at = 0;
-    for (int i = 0; i < edit.steps().size(); i++) {
-      Step step = edit.steps().get(i);
-      at += step.keep();
-      if (at >= itemPosition) {
-        return;
-      }
-      if (step instanceof Step.Insert) {
-        itemPosition += step.count();
-      }
-      at += step.count();
+  }
+
+  static int itemPositionOf(Message message, int position) {
+    Objects.checkIndex(position, message.items.live() + 1);
+    return message.items.afterLive(position);
+  }
+
+  /** Stops following edits. Until then, each insert into its message pays a little for this. */
+  public void release() {
+    if (slot != RELEASED) {
+      positionAtRelease = anchors.get(slot);
+      anchors.remove(slot);
+      slot = RELEASED;
     }
   }
 }

@@ -6,7 +6,6 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -40,7 +39,6 @@ public final class LocalConversation extends Document {
 
   private final Map<String, Role> savedRoles = new TreeMap<>();
   private final Deque<Op> unsaved = new ArrayDeque<>(0);
-  private final List<Anchor> anchors = new ArrayList<>();
   private Attributes savedAttributes = Attributes.NONE;
   private int savedMessages;
 
@@ -301,9 +299,7 @@ public final class LocalConversation extends Document {
       throw new IllegalArgumentException("an edit runs past the end of message " + edit.message());
     }
     message.items.apply(local, stamp);
-    for (int i = 0; i < anchors.size(); i++) {
-      anchors.get(i).follow(message, local);
-    }
+    message.moveAnchors(local);
     return local;
   }
 
@@ -373,20 +369,15 @@ public final class LocalConversation extends Document {
 
   /** A cursor at a visible position. */
   public Anchor anchor(long message, int position) {
-    Anchor anchor = new Anchor(get(message), 0, anchors);
-    anchor.moveTo(position);
-    anchors.add(anchor);
-    return anchor;
+    Message found = get(message);
+    return new Anchor(found, Anchor.itemPositionOf(found, position));
   }
 
   /** A cursor from the server, whose position counts all items of the last applied version. */
   public Anchor remoteAnchor(long message, int itemPosition) {
     Message found = get(message);
     int local = found.items.locate(remote.view(), 0, Math.max(itemPosition, 0));
-    Anchor anchor =
-        new Anchor(found, local == View.NOT_FOUND ? found.items.size() : local, anchors);
-    anchors.add(anchor);
-    return anchor;
+    return new Anchor(found, local == View.NOT_FOUND ? found.items.size() : local);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /** A message in a {@link Document}. */
 final class Message {
@@ -15,6 +16,9 @@ final class Message {
   // The parts of its Authorship, kept apart so that a keystroke allocates nothing for them.
   ImmutableSet<String> editors = ImmutableSet.of();
   long changedMillis;
+
+  /** Only clients have any. */
+  private @Nullable Anchors anchors;
 
   /** A message as it stood. Immutable. */
   record Frozen(
@@ -67,6 +71,19 @@ final class Message {
   void replaceItems(ItemTree fork) {
     fork.replace(items);
     items = fork;
+  }
+
+  Anchors anchors() {
+    if (anchors == null) {
+      anchors = new Anchors();
+    }
+    return anchors;
+  }
+
+  void moveAnchors(Op.Edit edit) {
+    if (anchors != null) {
+      anchors.follow(edit);
+    }
   }
 
   void markDeleted() {

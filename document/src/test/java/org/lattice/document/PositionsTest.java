@@ -11,6 +11,7 @@ import static org.lattice.document.Host.ROOT;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Visible positions and cursors. */
@@ -74,6 +75,18 @@ final class PositionsTest {
     cursor.release();
     bob.type(0, "12345678");
     assertThat(cursor.itemPosition()).isEqualTo(8);
+  }
+
+  @Test
+  void releasingSomeCursorsLeavesTheOthersFollowing() {
+    List<Anchor> cursors =
+        IntStream.rangeClosed(0, 11).mapToObj(at -> bob.local.anchor(ROOT, at)).toList();
+    List.of(0, 11, 7, 7, 3).forEach(at -> cursors.get(at).release());
+
+    bob.local.edit(ROOT, List.of(VisibleEdit.insert(2, "--"), VisibleEdit.insert(8, "+")));
+
+    assertThat(cursors.stream().map(Anchor::itemPosition))
+        .containsExactly(0, 1, 2, 3, 6, 7, 8, 7, 10, 12, 13, 11);
   }
 
   @Test
