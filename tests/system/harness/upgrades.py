@@ -1,4 +1,4 @@
-"""The operator's steps that the cases about an upgrade from the last release share."""
+"""The operator's steps that the cases about an upgrade from an earlier release share."""
 
 import signal
 import time

@@ -7,13 +7,13 @@ No node may stop. `lattice found` must work, or name the node, and work once tha
 
 import time
 
-from rig import CONTROL, LATTICE, Node, Rig, each, main, need, release, within
+from rig import CONTROL, LAST_RELEASE, LATTICE, Node, Rig, each, main, need, release, within
 
 
 def story(rig: Rig) -> str | None:
     alpha = rig.domain("alpha.test", 3)
     first, _, old = alpha.nodes
-    old.launcher = LATTICE if CONTROL else release("0.4.0")
+    old.launcher = LATTICE if CONTROL else release(LAST_RELEASE)
     rig.relay.start()
     each(Node.start, alpha.nodes)
     need(within(120, lambda: all(node.status() for node in alpha.nodes)), "they do not start")

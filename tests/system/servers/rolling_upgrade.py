@@ -3,7 +3,7 @@
 Its peer and the relay stay on the last release. Typists and the clients of `checker.churn` are
 recorded throughout, and the independent checker must pass both records. The output has the
 typists' longest wait in each step. With CHURN=0 they type alone, which suits a measurement.
-FROM=0.3.0 begins with that release instead.
+FROM=0.4.0 begins with that release instead.
 
 Tags: quick, long
 """
@@ -21,10 +21,10 @@ from checker.check import check_recording
 from checker.churn.domain import Domain as Reached
 from checker.churn.recorder import record_churn, record_typing
 from checker.churn.timeline import Timeline
-from rig import LATTICE, Domain, Node, Rig, main, need, release, until
+from rig import LAST_RELEASE, LATTICE, NEWEST_FORMAT, Domain, Node, Rig, main, need, release, until
 from upgrades import finish, install, old_federation, refusal, start
 
-OLD = release(os.environ.get("FROM", "0.4.0"))
+OLD = release(os.environ.get("FROM", LAST_RELEASE))
 Recorder = Callable[[list[Reached], Path, Timeline, int], Coroutine[Any, Any, None]]
 RECORDERS: dict[str, Recorder] = {"typists": record_typing}
 if os.environ.get("CHURN") != "0":
@@ -85,7 +85,7 @@ def steps(alpha: Domain) -> Iterator[str]:
     node = by_role()[1]
     node.stop()
     said = refusal(node, OLD)
-    need("format 5" in said, f"the last release says: {said}")
+    need(NEWEST_FORMAT in said, f"the last release says: {said}")
     start(node, LATTICE)
 
 

@@ -6,11 +6,11 @@ node is old, and afterwards that node cannot go back.
 Tags: long
 """
 
-from rig import LATTICE, Rig, main, need, release, until
+from rig import LAST_RELEASE, LATTICE, NEWEST_FORMAT, Rig, main, need, release, until
 from shards import add_node, allow_splits, split
 from upgrades import finish, install, refusal
 
-OLD = release("0.4.0")
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:
@@ -51,7 +51,7 @@ def story(rig: Rig) -> str | None:
             if (found := alpha.read("alice", pad, node)) != saved:
                 return f"{pad} reads {found}"
     added.stop()
-    need("format 5" in refusal(added, OLD), "the last release does not name the format")
+    need(NEWEST_FORMAT in refusal(added, OLD), "the last release does not name the format")
     return None
 
 

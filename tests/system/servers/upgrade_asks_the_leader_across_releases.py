@@ -6,12 +6,14 @@ it the answer is 503.
 Tags: quick
 """
 
-from rig import LATTICE, HarnessError, Rig, main
-from upgrades import OLD, install, old_federation
+from rig import LAST_RELEASE, LATTICE, HarnessError, Rig, main, release
+from upgrades import install, old_federation
+
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:
-    alpha, beta = old_federation(rig)
+    alpha, beta = old_federation(rig, OLD)
     alpha.add("alice")
     beta.add("bob")
     pad = beta.create("bob", "pad", "alice@alpha.test")

@@ -9,12 +9,14 @@ Tags: quick, long
 """
 
 from access import remove
-from rig import LATTICE, Rig, each, main, need, until
-from upgrades import OLD, install, old_federation, restore
+from rig import LAST_RELEASE, LATTICE, NEWEST_FORMAT, Rig, each, main, need, release, until
+from upgrades import install, old_federation, restore
+
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:
-    alpha, beta = old_federation(rig)
+    alpha, beta = old_federation(rig, OLD)
     each(alpha.add, ("alice", "mallory", "oscar"))
     beta.add("bob")
     pad = alpha.create("alice", "pad", "bob@beta.test", "mallory@alpha.test", "oscar@alpha.test")
@@ -69,7 +71,7 @@ def story(rig: Rig) -> str | None:
     node = alpha.nodes[0]
     files, node.launcher = sorted(node.data.iterdir()), OLD
     code, said = node.cli("restore", finished, check=False)
-    need(code and "format 5" in said, f"of a newer backup, the last release says: {said}")
+    need(code and NEWEST_FORMAT in said, f"of a newer backup, the last release says: {said}")
     need(sorted(node.data.iterdir()) == files, "a refused restore moved the data")
     print(restore(alpha, by_new, [OLD] * 3))
     return fault_after("going back by a backup")

@@ -10,8 +10,10 @@ import shutil
 import signal
 from collections.abc import Callable
 
-from rig import LATTICE, Node, Rig, each, main, need, until
-from upgrades import OLD, finish, install, old_federation, start
+from rig import LAST_RELEASE, LATTICE, NEWEST_FORMAT, Node, Rig, each, main, need, release, until
+from upgrades import finish, install, old_federation, start
+
+OLD = release(LAST_RELEASE)
 
 
 def serves_before_it_stops(nodes: list[Node], meanwhile: Callable[[], None]) -> bool:
@@ -29,7 +31,7 @@ def serves_before_it_stops(nodes: list[Node], meanwhile: Callable[[], None]) -> 
 
 
 def story(rig: Rig) -> str | None:
-    alpha, beta = old_federation(rig)
+    alpha, beta = old_federation(rig, OLD)
     alpha.add("alice")
     beta.add("bob")
     pad, posts = alpha.create("alice", "pad", "bob@beta.test"), ["first"]
@@ -57,7 +59,7 @@ def story(rig: Rig) -> str | None:
         if serves_before_it_stops([node], post):
             return f"on {disk} disk, the last release serves"
         said = node.log()[logged:]
-        need("format 5" in said, f"on {disk} disk, its log does not name the cause: {said}")
+        need(NEWEST_FORMAT in said, f"on {disk} disk, its log does not name the cause: {said}")
         install(node, LATTICE)
         if (texts := alpha.read("alice", pad, node)) != posts:
             return f"after {disk} disk, the node has {texts}"

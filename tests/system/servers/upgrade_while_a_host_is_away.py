@@ -9,12 +9,14 @@ Tags: quick
 
 import links
 from access import give
-from rig import LATTICE, Rig, each, lattice, main, need, within
-from upgrades import OLD, finish, install, old_federation
+from rig import LAST_RELEASE, LATTICE, Rig, each, lattice, main, need, release, within
+from upgrades import finish, install, old_federation
+
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:
-    alpha, beta = old_federation(rig)
+    alpha, beta = old_federation(rig, OLD)
     each(alpha.add, ("alice", "carol"))
     beta.add("bob")
     pad = beta.create("bob", "pad", "alice@alpha.test", "carol@alpha.test")

@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -13,8 +14,8 @@ import org.lattice.document.WriterId;
 
 /**
  * Every table of the store. A key is the table's letter, then its parts: names end in a zero byte
- * and numbers are big-endian, so that keys sort as their parts do. Old stores may hold unused rows
- * under 'n'.
+ * and numbers are big-endian, so that keys sort as their parts do. A letter is any byte but the
+ * first and the last, printable or not. Old stores may hold unused rows under 'n'.
  */
 public enum Keys {
   /** No parts: Shards. */
@@ -219,10 +220,11 @@ public enum Keys {
 
   private static final Owner[] OWNERS = owners();
 
-  private final char letter;
+  private final int letter;
   private final Owner owner;
 
-  Keys(char letter, Owner owner) {
+  Keys(int letter, Owner owner) {
+    checkArgument(letter > 0 && letter < 0xff, "%s cannot be a table's letter", letter);
     this.letter = letter;
     this.owner = owner;
   }
