@@ -70,6 +70,11 @@ public final class Segment {
     return SegmentCodec.head(bytes);
   }
 
+  /** The entries in bytes that this domain has parsed or made before. It computes no hash. */
+  public static List<Entry> entriesOf(ByteString bytes) {
+    return SegmentCodec.parsedEntries(bytes);
+  }
+
   /** The conversation that any bytes name, unchecked, or "". Cheap. */
   public static String conversationOf(ByteString bytes) {
     try {

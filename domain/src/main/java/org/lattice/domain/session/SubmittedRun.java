@@ -23,6 +23,8 @@ import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Hold;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.domain.tracing.Tracing;
+import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -146,6 +148,7 @@ final class SubmittedRun {
       progressNanos = parts.loop().nanos();
     }
     pending.put(delta.number(), delta);
+    Tracing.mark(parts.loop(), Probe.AT_SHARD, delta);
     stage(TO_SAVED).begin(writer.id() + delta.number());
     if (!copy.hosted()) {
       stage(TO_HELD).begin(writer.id() + delta.number());

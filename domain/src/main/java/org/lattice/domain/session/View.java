@@ -21,7 +21,9 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Alarm;
+import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -467,6 +469,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         }
       }
     }
+    Tracing.mark(parts.loop().meters().trace(), Probe.SHOWN, versions);
     if (!live.isEmpty()) {
       ByteString frame = Messages.encodeUpdate(copy.id(), versions);
       live.send(new ToGateway.Update(copy.id(), frame, shown, shownHash, areLocal(versions)));

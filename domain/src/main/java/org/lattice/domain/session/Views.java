@@ -35,8 +35,11 @@ import org.lattice.domain.presence.CursorQueue;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Trace;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
@@ -107,6 +110,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
+    Trace trace = parts.loop().meters().trace();
+    // History that nobody reads here is not decoded for the trace's sake.
+    if (trace.isOn() && (copy.hosted() || copy.reader() != null)) {
+      Tracing.mark(trace, Probe.APPLIED, segment.versions());
+    }
     ConversationCopy.Reader reader = copy.reader();
     if (reader != null) {
       reader.refresh();

@@ -16,6 +16,7 @@ import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Verdict;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -180,6 +181,9 @@ public class Appender {
       command = encode(received, verified, term.ledger().domain(), time);
     }
     time.reserve();
+    if (term.loop().meters().trace().isOn()) {
+      segment.entries().forEach(entry -> term.rounds().traced().add(Tracing.id(entry.delta())));
+    }
     term.rounds().addEncoded(command, hurried);
     Appends.proposed(copy, segment);
     unapplied.put(copy.id(), segment);

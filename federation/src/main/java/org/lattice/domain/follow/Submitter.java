@@ -24,7 +24,9 @@ import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Alarm;
+import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Signatures;
@@ -97,6 +99,7 @@ public final class Submitter {
       writer.mostSent = Math.max(writer.mostSent, writer.sent);
       writer.large |= delta.bytes().size() > LIVE_RUN_BYTES;
       waits.end(delta.writer().id() + delta.number());
+      Tracing.mark(term.loop(), Probe.PACKED, delta);
     }
 
     Submission.Builder submission(Proof stem) {

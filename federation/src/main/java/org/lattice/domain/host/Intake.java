@@ -34,8 +34,11 @@ import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.LruMap;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Sampling;
 import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -271,6 +274,7 @@ final class Intake implements Rounds.Source {
       }
       queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta), bulk));
       waits.begin(delta.writer().id() + number);
+      Tracing.mark(term.loop(), Probe.LINED_UP, delta);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
       if (!backlog && delta.bytes().size() <= KEYSTROKE_BYTES) {
         // A backlog must shrink faster than its writer types, however low the pace falls.
@@ -495,6 +499,7 @@ final class Intake implements Rounds.Source {
       Waiting next = take(queue);
       queue.proposed++;
       waits.end(queue.writer.id() + queue.proposed);
+      term.rounds().traced().add(Sampling.id(queue.writer.id(), queue.proposed));
       added += next.cost();
       long bulk = next.reservedBulk();
       term.rounds()

@@ -19,8 +19,10 @@ import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
+import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
@@ -231,6 +233,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);
       Segment segment = change.segment().signed(proofs.get(i));
+      Tracing.mark(loop.meters().trace(), Probe.SIGNED, segment.versions());
       RecentChanges.Kind kind = recent.add(segment);
       for (Recipient recipient :
           recent.recipients(segment.conversation(), change.members(), ledger.domain())) {

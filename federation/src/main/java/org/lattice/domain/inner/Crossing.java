@@ -15,7 +15,9 @@ import org.lattice.domain.proto.InnerProto.Carried;
 import org.lattice.domain.proto.InnerProto.Connected;
 import org.lattice.domain.proto.InnerProto.Event;
 import org.lattice.domain.proto.InnerProto.Progress;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -40,6 +42,7 @@ final class Crossing {
   final Testimony testimony;
   final Requests requests;
   final Errands errands;
+  private final Loop loop;
   private List<Leg> legs;
   private final Pulls urgent;
   private final Pulls bulk;
@@ -73,6 +76,7 @@ final class Crossing {
       List<HostedShard> shards,
       @Nullable Long epoch) {
     this.number = number;
+    this.loop = loop;
     this.requests = new Requests(loop, kept);
     this.errands = new Errands(loop, link);
     this.link = link;
@@ -267,6 +271,7 @@ final class Crossing {
 
   private void pass(Leg leg, Carried carried) {
     Packet cut = carried.getPacket();
+    Tracing.mark(loop, Probe.AT_HOME, cut, link.peer());
     Packet.Builder packet = cut.toBuilder().clearEpoch().clearThrough().clearRenewedHeads();
     if (cut.hasReportAfter() || cut.getWantsCount() > 0) {
       testimony.ask(leg, cut);

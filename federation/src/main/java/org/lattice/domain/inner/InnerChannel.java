@@ -23,7 +23,9 @@ import org.lattice.domain.proto.InnerProto.Progress;
 import org.lattice.domain.proto.InnerProto.Pull;
 import org.lattice.domain.proto.InnerProto.Pulled;
 import org.lattice.domain.schedule.Allowance;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Position;
 import org.lattice.protocol.proto.FederationProto.Traffic;
@@ -327,6 +329,7 @@ final class InnerChannel implements PeerChannel {
       builder.setThrough(positionOf(builder.getThrough()));
     }
     Packet packet = builder.build();
+    Tracing.mark(loop, Probe.HANDED_OVER, packet, peer);
     // A live packet may leave while the paced one that pays the debt is still being cut.
     owesHistory =
         (owesHistory || packet.getHeadsCount() > 0)

@@ -40,7 +40,9 @@ import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Worker;
+import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -230,6 +232,7 @@ public final class Leader implements Ledger.Listener {
   private void order(Command command) {
     String id = command.getConversation();
     Delta delta = Stored.delta(command.getOrder().getDelta());
+    Tracing.mark(scope, Probe.AT_LEADER, delta);
     if (!ledger.readAhead().isOn()) {
       submit(id, delta);
       return;
@@ -259,6 +262,7 @@ public final class Leader implements Ledger.Listener {
     }
     ConversationCopy copy = ledger.conversation(command.getConversation());
     Delta delta = Stored.delta(command.getHold().getDelta());
+    Tracing.mark(scope, Probe.AT_LEADER, delta);
     Submitter submitter = home().host(copy.host()).submitter();
     term.rounds()
         .addUnhurried(

@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ import org.lattice.domain.recovery.Recovery;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Signatures;
@@ -303,6 +305,12 @@ final class Peers implements Outside, Links.Handler {
       @Nullable ReceivedSubmission submission,
       List<ReceivedSegment> segments,
       boolean bulk) {
+    Tracing.taken(
+        term.loop(),
+        packet,
+        Lists.transform(segments, ReceivedSegment::segment),
+        link.peer(),
+        link.packetArrivedNanos());
     Host host = host(link.peer());
     audiences.receive(link, packet);
     if (packet.getProvenTimeMs() != 0) {

@@ -48,6 +48,7 @@ public final class Gateway {
     this.standbys = new Standbys(loop, connections::add);
     this.nodes = NodeList.of(settings, List.of());
     this.load = new Load(loop);
+    loop.meters().trace().belongsTo(settings.domain());
   }
 
   /**

@@ -7,6 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
+import org.lattice.domain.tracing.Tracing;
+import org.lattice.platform.meter.Probe;
 
 /**
  * One connection's session at one shard. Once that is lost it is replaced whole, under a new
@@ -46,6 +48,9 @@ final class Part {
   }
 
   void send(ToShard.OfSession message) {
+    if (message instanceof ToShard.Submit submit) {
+      Tracing.mark(gateway.loop(), Probe.READ, submit.delta());
+    }
     if (!connection.dealings().isGathering()) {
       passage.send(message);
       return;

@@ -15,8 +15,11 @@ import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.passage.Tunnel;
 import org.lattice.domain.shard.KeyRange;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Chain;
 import org.lattice.platform.Mesh;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Trace;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /**
@@ -190,6 +193,7 @@ final class Passage {
       case ToGateway.Update update -> {
         Chain<Opened> audience = audiences.getOrDefault(update.conversation(), NOBODY);
         int viewers = atNode(audience);
+        trace(update);
         for (Opened opened = audience.first(); opened != null; opened = opened.next()) {
           opened.show(update, viewers);
         }
@@ -224,6 +228,13 @@ final class Passage {
       }
       case ToGateway.Serving serving -> begin(serving);
       case ToGateway.Stopped stopped -> routes.stopped(this, stopped.why());
+    }
+  }
+
+  private void trace(ToGateway.Update update) {
+    Trace trace = routes.gateway().loop().meters().trace();
+    for (Tracing.Followed change : Tracing.followedIn(trace, update.frame())) {
+      trace.mark(Probe.AT_GATEWAY, change.id(), node());
     }
   }
 

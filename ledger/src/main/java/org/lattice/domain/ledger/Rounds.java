@@ -15,7 +15,9 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Stage;
+import org.lattice.platform.meter.Trace;
 import org.lattice.replication.ReplicatedLog;
 
 /**
@@ -70,6 +72,7 @@ public final class Rounds {
   private final Batcher batcher;
   private final Alarm unhurried;
   private final Alarm pauseEnd;
+  private final Trace.Group traced;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposed> unapplied = new ArrayDeque<>();
   private final List<Source> sources = new ArrayList<>();
@@ -110,6 +113,7 @@ public final class Rounds {
     this.leastGapNanos = leastGapNanos;
     this.gapNanos = leastGapNanos;
     this.load = new Load(loop);
+    this.traced = loop.meters().trace().group();
     this.proposedNanos = loop.nanos();
     this.unhurried = new Alarm(loop, this::request);
     this.pauseEnd = new Alarm(loop, this::endPause);
@@ -120,6 +124,11 @@ public final class Rounds {
   public void raiseFormat(int later) {
     Stored.checkFormat(later);
     format = Math.max(format, later);
+  }
+
+  /** The traced deltas that wait for the next round. */
+  public Trace.Group traced() {
+    return traced;
   }
 
   public void register(Source source) {
@@ -302,6 +311,7 @@ public final class Rounds {
     for (Source source : sources) {
       more |= source.addSlice();
     }
+    traced.pass(Probe.PROPOSED, 0);
     List<ByteString> commands = new ArrayList<>(waiting.size());
     List<Runnable> callbacks = new ArrayList<>(0);
     long bytes = 0;

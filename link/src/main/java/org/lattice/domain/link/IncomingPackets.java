@@ -27,7 +27,9 @@ final class IncomingPackets {
 
   private final Links.Handler handler;
   private long handling;
-  private long handlingDueNanos;
+  private Times handlingTimes = new Times(0, 0);
+
+  record Times(long arrivedNanos, long dueNanos) {}
 
   IncomingPackets(Link link, PacketQueue queue, Links.Handler handler) {
     this.link = link;
@@ -42,13 +44,13 @@ final class IncomingPackets {
     return handling;
   }
 
-  long handlingDueNanos() {
-    return handlingDueNanos;
+  Times handlingTimes() {
+    return handlingTimes;
   }
 
   /** The packet waits in the given line, which may be a slower one than its header names. */
-  void add(PeerConnection from, Header header, ByteString packet, Traffic line, long dueNanos) {
-    add(header, line, packet.size(), spare -> read(from, header, packet, line, dueNanos, spare));
+  void add(PeerConnection from, Header header, ByteString packet, Traffic line, Times times) {
+    add(header, line, packet.size(), spare -> read(from, header, packet, line, times, spare));
   }
 
   private void add(Header header, Traffic line, int bytes, PacketQueue.Unread packet) {
@@ -64,7 +66,7 @@ final class IncomingPackets {
       Header header,
       ByteString bytes,
       Traffic line,
-      long dueNanos,
+      Times times,
       boolean onSpareCore) {
     Runnable rest;
     try {
@@ -80,7 +82,7 @@ final class IncomingPackets {
         Runnable work = handler.read(link, packet, bulk, onSpareCore);
         Runnable handle =
             () -> {
-              handlingDueNanos = dueNanos;
+              handlingTimes = times;
               handle(from, header, bytes.size(), work);
             };
         return () -> {

@@ -6,8 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Loop;
 import org.lattice.platform.RelayPort;
+import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.Packets;
 import org.lattice.protocol.Protocols;
 import org.lattice.protocol.proto.FederationProto.Envelope;
@@ -256,6 +258,7 @@ public final class Link implements PeerChannel {
     }
     links.handler().sending(this, builder);
     Packet packet = builder.build();
+    Tracing.mark(loop, Probe.LEFT, packet, peer);
     if (Packets.holdsOnlyCursors(packet)) {
       connection.sendUnnumbered(packet.toByteString());
     } else {
@@ -282,6 +285,7 @@ public final class Link implements PeerChannel {
       return;
     }
     links.handler().sending(this, builder);
+    Tracing.mark(loop, Probe.LEFT, builder, peer);
     ByteString packet = builder.build().toByteString();
     long now = loop.nanos();
     boolean streams =
@@ -308,7 +312,12 @@ public final class Link implements PeerChannel {
 
   /** When the packet that is being handled will be as old as the slowest are on arrival. */
   public long packetDueNanos() {
-    return incoming.handlingDueNanos();
+    return incoming.handlingTimes().dueNanos();
+  }
+
+  /** When the frame of the packet that is being handled was opened. */
+  public long packetArrivedNanos() {
+    return incoming.handlingTimes().arrivedNanos();
   }
 
   @Override
@@ -469,7 +478,12 @@ public final class Link implements PeerChannel {
       long now = loop.nanos();
       long slack =
           traffic == Traffic.LIVE ? links.slowTransit().slackNanos(delays.transitNanos(), now) : 0;
-      incoming.add(current, header, packet, traffic, now + slack);
+      incoming.add(
+          current,
+          header,
+          packet,
+          traffic,
+          new IncomingPackets.Times(links.frameOpenedNanos(), now + slack));
     }
   }
 

@@ -75,6 +75,7 @@ public final class Links implements PeerChannels {
   private final Map<String, Rejection> rejected = new LruMap<>(MOST_STRANGERS);
   private final List<Arrivals> claims = new ArrayList<>();
   private List<Link> unflushed = new ArrayList<>();
+  private long frameOpenedNanos;
   private int waitingHellos;
 
   private record Rejection(String reason, long nanos) {}
@@ -241,6 +242,11 @@ public final class Links implements PeerChannels {
     }
   }
 
+  /** Of the frame that is being received, which may have waited for the loop since. */
+  long frameOpenedNanos() {
+    return frameOpenedNanos;
+  }
+
   LinkMeters meters() {
     return meters;
   }
@@ -328,7 +334,11 @@ public final class Links implements PeerChannels {
       CodedInputStream in = payload.bytes().newCodedInput();
       in.enableAliasing(true);
       Envelope envelope = ENVELOPES.parseFrom(in);
-      return () -> to(from).receive(payload, envelope, relay);
+      long openedNanos = loop.nanos();
+      return () -> {
+        frameOpenedNanos = openedNanos;
+        to(from).receive(payload, envelope, relay);
+      };
     } catch (IOException e) {
       return () -> to(from).blame("sent a frame that cannot be read");
     }

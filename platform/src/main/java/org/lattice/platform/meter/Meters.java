@@ -13,13 +13,23 @@ import java.util.function.Predicate;
  */
 public final class Meters {
   private final LongSupplier clock;
+  private final Trace trace;
   private final Map<String, Stage> stages = new LinkedHashMap<>();
   private final Map<String, QueueMeter> queues = new LinkedHashMap<>();
   private final Map<String, Counter> counters = new LinkedHashMap<>();
 
   /** {@code clock} gives nanoseconds. */
   public Meters(LongSupplier clock) {
+    this(clock, Trace.off());
+  }
+
+  public Meters(LongSupplier clock, Trace trace) {
     this.clock = clock;
+    this.trace = trace;
+  }
+
+  public Trace trace() {
+    return trace;
   }
 
   public Stage stage(String name) {

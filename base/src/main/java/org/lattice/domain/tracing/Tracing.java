@@ -1,0 +1,155 @@
+package org.lattice.domain.tracing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.MalformedException;
+import org.lattice.platform.Loop;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Sampling;
+import org.lattice.platform.meter.Trace;
+import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ClientProto.Change;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Update;
+import org.lattice.protocol.proto.FederationProto.PacketOrBuilder;
+import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
+
+/** Probes for deltas, history, packets and updates. While the trace is off they read nothing. */
+public final class Tracing {
+  /** One segment goes to many peers in a row. Any thread may replace any place. */
+  private static final @Nullable Decoded[] RECENT = new Decoded[64];
+
+  private record Decoded(ByteString segment, List<Long> ids) {}
+
+  /** A traced change in an update. */
+  public record Followed(long id, String author) {}
+
+  private Tracing() {}
+
+  public static long id(Delta delta) {
+    return Sampling.id(delta.writer().id(), delta.number());
+  }
+
+  public static void mark(Loop loop, Probe probe, Delta delta) {
+    Trace trace = loop.meters().trace();
+    if (trace.isOn()) {
+      trace.mark(probe, id(delta), 0);
+    }
+  }
+
+  public static void mark(Trace trace, Probe probe, List<Version> versions) {
+    if (trace.isOn()) {
+      versions.forEach(version -> trace.mark(probe, id(version.entry().delta()), 0));
+    }
+  }
+
+  /** For a packet that this domain has made. */
+  public static void mark(Loop loop, Probe probe, PacketOrBuilder packet, String peer) {
+    Trace trace = loop.meters().trace();
+    if (trace.isOn()) {
+      LongConsumer mark = id -> trace.mark(probe, id, Sampling.subject(peer));
+      forSubmitted(packet, mark);
+      packet.getSegmentsList().forEach(segment -> idsIn(segment).forEach(mark::accept));
+    }
+  }
+
+  /** A peer's packet is taken up. {@code segments} are those of it that could be read. */
+  public static void taken(
+      Loop loop, PacketOrBuilder packet, List<Segment> segments, String peer, long arrivedNanos) {
+    Trace trace = loop.meters().trace();
+    if (trace.isOn()) {
+      LongConsumer mark =
+          id -> {
+            trace.markAt(Probe.ARRIVED, id, Sampling.subject(peer), arrivedNanos);
+            trace.mark(Probe.TAKEN, id, Sampling.subject(peer));
+          };
+      forSubmitted(packet, mark);
+      for (Segment segment : segments) {
+        segment.entries().forEach(entry -> mark.accept(id(entry.delta())));
+      }
+    }
+  }
+
+  /** The traced changes in a frame of updates that this domain has made. It skips their text. */
+  public static List<Followed> followedIn(Trace trace, ByteString frame) {
+    if (!trace.isOn()) {
+      return List.of();
+    }
+    var followed = new ArrayList<Followed>(0);
+    try {
+      for (ByteString message : fields(frame, ServerFrame.MESSAGES_FIELD_NUMBER)) {
+        for (ByteString update : fields(message, ServerMessage.UPDATE_FIELD_NUMBER)) {
+          for (ByteString change : fields(update, Update.CHANGES_FIELD_NUMBER)) {
+            long id = idOf(change);
+            if (trace.follows(id)) {
+              followed.add(new Followed(id, Change.parseFrom(change).getAuthor()));
+            }
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("an update of our own cannot be read", e);
+    }
+    return followed;
+  }
+
+  private static void forSubmitted(PacketOrBuilder packet, LongConsumer ids) {
+    for (SubmittedDelta submitted : packet.getSubmission().getDeltasList()) {
+      try {
+        ids.accept(id(Delta.parse(submitted.getDelta())));
+      } catch (MalformedException _) {
+        return; // The host blames its sender.
+      }
+    }
+  }
+
+  private static List<Long> idsIn(ByteString segment) {
+    int place = segment.size() % RECENT.length;
+    Decoded known = RECENT[place];
+    if (known == null || !known.segment().equals(segment)) {
+      List<Entry> entries = Segment.entriesOf(segment);
+      known = new Decoded(segment, entries.stream().map(entry -> id(entry.delta())).toList());
+      RECENT[place] = known;
+    }
+    return known.ids();
+  }
+
+  private static List<ByteString> fields(ByteString message, int number) throws IOException {
+    var fields = new ArrayList<ByteString>(1);
+    CodedInputStream in = message.newCodedInput();
+    in.enableAliasing(true);
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) == number) {
+        fields.add(in.readBytes());
+      } else {
+        in.skipField(tag);
+      }
+    }
+    return fields;
+  }
+
+  private static long idOf(ByteString change) throws IOException {
+    long writer = 0;
+    long number = 0;
+    CodedInputStream in = change.newCodedInput();
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case Change.WRITER_FIELD_NUMBER -> writer = in.readUInt64();
+        case Change.NUMBER_FIELD_NUMBER -> number = in.readUInt64();
+        default -> in.skipField(tag);
+      }
+    }
+    return Sampling.id(writer, number);
+  }
+}
