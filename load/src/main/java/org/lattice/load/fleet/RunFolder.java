@@ -55,11 +55,13 @@ public record RunFolder(Path dir, Manifest manifest, Scenario scenario) {
         Folders.createEmpty(dir), PosixFilePermissions.fromString("rwx------"));
     Files.writeString(dir.resolve(MANIFEST), JsonMapper.shared().writeValueAsString(manifest));
     RunFolder run = open(dir);
+    var seclusion = new Seclusion(run.scenario);
     Deployment.write(
         inventory.layout(run.scenario.domains(), basePort),
         dir,
-        overrides.conditions().shards().isEmpty() ? List.of() : List.of("auto_split = false"));
-    Seclusion.write(run.scenario, run.deployment());
+        overrides.conditions().shards().isEmpty() ? List.of() : List.of("auto_split = false"),
+        seclusion::trusts);
+    seclusion.writeBlocks(run.deployment());
     return run;
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.Secrets;
 import org.lattice.trust.folder.FederationFolders;
@@ -26,6 +27,13 @@ public record Deployment(Path dir) {
   /** Each node's file also gets these lines. */
   public static Deployment write(Layout layout, Path dir, List<String> settings)
       throws IOException {
+    return write(layout, dir, settings, (_, _) -> true);
+  }
+
+  /** The same, given whether one domain has another's root. */
+  public static Deployment write(
+      Layout layout, Path dir, List<String> settings, BiPredicate<String, String> trusts)
+      throws IOException {
     String added = settings.stream().map(line -> line + "\n").collect(joining());
     Deployment deployment = new Deployment(dir);
     List<String> names = layout.domains().stream().map(Layout.Domain::name).toList();
@@ -33,7 +41,8 @@ public record Deployment(Path dir) {
         deployment.keys(),
         names,
         layout.nodeHosts(),
-        name -> layout.domains().get(names.indexOf(name)).nodes().size());
+        name -> layout.domains().get(names.indexOf(name)).nodes().size(),
+        trusts);
     int number = 0;
     for (int relay = 0; relay < layout.relays().size(); relay++) {
       for (int shard = 0; shard < layout.relays().get(relay).size(); shard++) {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.lattice.trust.pki.Subject.Role;
@@ -39,12 +40,16 @@ public final class FederationFolders {
    */
   public static void generate(Path dir, List<String> domains, List<String> hosts)
       throws KeysException {
-    generate(dir, domains, hosts, _ -> NODES);
+    generate(dir, domains, hosts, _ -> NODES, (_, _) -> true);
   }
 
-  /** The same, given how many nodes each domain has. */
+  /** The same, given how many nodes each domain has, and whether one has another's root. */
   public static void generate(
-      Path dir, List<String> domains, List<String> hosts, ToIntFunction<String> nodes)
+      Path dir,
+      List<String> domains,
+      List<String> hosts,
+      ToIntFunction<String> nodes,
+      BiPredicate<String, String> trusts)
       throws KeysException {
     for (String domain : domains) {
       if (KeysFolder.checkDomain(domain).equals(RELAY_NAME)) {
@@ -54,11 +59,18 @@ public final class FederationFolders {
     List<String> allHosts = Stream.concat(LOOPBACK.stream(), hosts.stream()).distinct().toList();
     List<String> names = Stream.concat(Stream.of(RELAY_NAME), domains.stream()).distinct().toList();
     List<TrustedRoot> roots = inParallel(names, name -> prepare(dir, name, allHosts, nodes));
+    BiPredicate<String, String> lists =
+        (name, other) ->
+            !other.equals(name)
+                && (name.equals(RELAY_NAME)
+                    || other.equals(RELAY_NAME)
+                    || trusts.test(name, other));
     inParallel(
         names,
         name ->
             new TrustEditor(new KeysFolder(dir.resolve(name)))
-                .trustUnlisted(roots.stream().filter(root -> !root.name().equals(name)).toList()));
+                .trustUnlisted(
+                    roots.stream().filter(root -> lists.test(name, root.name())).toList()));
   }
 
   private static TrustedRoot prepare(
