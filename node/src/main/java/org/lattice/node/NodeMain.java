@@ -45,6 +45,7 @@ public final class NodeMain {
     Node node =
         new Node(config, new Node.Hardware(Runtime.getRuntime().availableProcessors(), storage));
     node.start();
+    node.guardHeap();
     startInGaps("drill", FailoverDrill::play);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
   }
