@@ -46,8 +46,9 @@ final class Outages {
 
   private void add(int phase, Fault.OfDomains fault, Class<? extends Fault.OfDomains> cure) {
     boolean linkOnly = fault instanceof Fault.LinkDown;
-    if (fault instanceof Fault.Hit hit && hit.blow() == Blow.CUT) {
-      return; // A domain of one node is none the worse for it.
+    if (fault instanceof Fault.Hit hit
+        && (hit.blow() == Blow.CUT || hit.blow() == Blow.HALF_SPEED)) {
+      return; // A slow domain still answers, as does a domain of one node that is cut.
     }
     for (int domain : ConversationPlan.domainsOf(scenario, fault.target()).stream().toArray()) {
       if (!linkOnly && !scenario.domains().focus().isReal(domain)) {

@@ -107,7 +107,8 @@ final class Node {
         cut = false;
       }
       case STOP -> stop();
-      case STARVE -> starvation = new Starvation(local.process());
+      case STARVE -> starvation = Starvation.severe(local.process());
+      case HALF_SPEED -> starvation = Starvation.byHalf(local.process());
       case UPGRADE, GO_BACK -> {
         stop();
         local.process().runAs(blow == Fault.Blow.UPGRADE ? List.of() : earlierRelease);

@@ -1,19 +1,38 @@
 package org.lattice.load.machine;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.io.Writer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.lattice.node.launch.ManagedProcess;
 
-/** Lets a process run for 50 ms in each 500, until either of them ends. */
+/** Stops and continues a process by turns, until either of them ends. */
 final class Starvation {
-  private static final Duration STOPPED = Duration.ofMillis(450);
-  private static final Duration RUNNING = Duration.ofMillis(50);
+  /** One shell sends all the signals, since starting one for each would outlast a turn. */
+  private static final String SIGNALLER = "while read name && kill -$name $0; do :; done";
 
   private final Thread thread;
   private volatile boolean ended;
 
-  Starvation(ManagedProcess process) {
-    thread = Thread.ofPlatform().daemon().name("starvation").start(() -> starve(process));
+  private Starvation(ManagedProcess process, LongSupplier stoppedMillis, LongSupplier runningMillis)
+      throws IOException {
+    Process shell = new ProcessBuilder("sh", "-c", SIGNALLER, "" + process.pid()).start();
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("starvation")
+            .start(() -> starve(shell, stoppedMillis, runningMillis));
+  }
+
+  /** The process runs for 50 ms in each 500. */
+  static Starvation severe(ManagedProcess process) throws IOException {
+    return new Starvation(process, () -> 450, () -> 50);
+  }
+
+  /** It runs for half of the time, in turns as short and uneven as a busy host gives its guests. */
+  static Starvation byHalf(ManagedProcess process) throws IOException {
+    LongSupplier turn = () -> ThreadLocalRandom.current().nextLong(4, 25);
+    return new Starvation(process, turn, turn);
   }
 
   /** The process is left running. */
@@ -22,16 +41,17 @@ final class Starvation {
     thread.join();
   }
 
-  private void starve(ManagedProcess process) {
-    try {
+  private void starve(Process shell, LongSupplier stoppedMillis, LongSupplier runningMillis) {
+    try (Writer signals = shell.outputWriter()) {
       while (!ended) {
-        process.pause();
-        Thread.sleep(STOPPED);
-        process.resume();
-        Thread.sleep(RUNNING);
+        signals.append("STOP\n").flush();
+        Thread.sleep(stoppedMillis.getAsLong());
+        signals.append("CONT\n").flush();
+        Thread.sleep(runningMillis.getAsLong());
       }
     } catch (IOException | InterruptedException _) {
       // The process has ended, which its supervisor reports.
     }
+    shell.onExit().join();
   }
 }

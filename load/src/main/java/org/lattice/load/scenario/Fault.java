@@ -34,6 +34,7 @@ public sealed interface Fault {
     DRAIN,
     STOP,
     STARVE,
+    HALF_SPEED,
     UPGRADE,
     GO_BACK,
     FINISH_UPGRADE

@@ -31,6 +31,7 @@ public final class ScenarioReader {
     DRAIN,
     STOP,
     STARVE,
+    HALF_SPEED,
     UPGRADE,
     GO_BACK,
     FINISH_UPGRADE,
@@ -224,6 +225,7 @@ public final class ScenarioReader {
       case DRAIN -> hit(Blow.DRAIN, fields);
       case STOP -> hit(Blow.STOP, fields);
       case STARVE -> hit(Blow.STARVE, fields);
+      case HALF_SPEED -> hit(Blow.HALF_SPEED, fields);
       case UPGRADE -> hit(Blow.UPGRADE, fields);
       case GO_BACK -> hit(Blow.GO_BACK, fields);
       case FINISH_UPGRADE ->
