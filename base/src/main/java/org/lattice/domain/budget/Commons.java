@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -167,9 +168,14 @@ public final class Commons {
       return (use.grains.count(account) - grains.count(account)) * grainBytes;
     }
 
+    /** Those that may hold anything in other shards, as far as this one is told. */
+    Set<String> largeAccounts() {
+      return shards() == 1 ? Set.of() : use.grains.elementSet();
+    }
+
     /** The most that any account holds in the node's other shards. */
     long mostOfAnAccountElsewhere() {
-      return use.grains.elementSet().stream().mapToLong(this::heldElsewhere).max().orElse(0);
+      return largeAccounts().stream().mapToLong(this::heldElsewhere).max().orElse(0);
     }
 
     /** Tells the other shards of the largest single thing here. */

@@ -38,6 +38,10 @@ public final class Pool {
   private final Map<String, Owner> owners = new LinkedHashMap<>();
   private final Set<Claim> largerThanShare = new LinkedHashSet<>();
   private long bytes;
+
+  /** No owner holds more here. It is exact only just after it has been looked up. */
+  private long mostOfAnOwner;
+
   private boolean shedDue;
   private final AtomicBoolean squeezeDue = new AtomicBoolean();
 
@@ -88,23 +92,26 @@ public final class Pool {
 
   /** Why the owner cannot have this many more bytes now, or null if it can. */
   public @Nullable String refusal(String owner, long more) {
-    Owner holder = owners.get(owner);
-    long held = holder == null ? 0 : holder.bytes;
-    long onNode = held + stake.heldElsewhere(owner);
+    long onNode = onNode(owner);
     if (onNode + more > part.shareBytes() && onNode > part.shareBytes() / NEARLY_NOTHING) {
       return overShare;
     }
     if (bytes + more <= stake.assured() || fits(more) || bytes + stake.heldElsewhere() <= onNode) {
       return null;
     }
-    // Room is made at the cost of one who has much more, so that two never displace each other.
-    long muchMore = 2 * (onNode + more);
-    boolean displaces =
-        owners.values().stream().anyMatch(other -> onNode(other) > muchMore)
-            || stake.mostOfAnAccountElsewhere() > muchMore;
     // Some claims are never given up.
     boolean bounded = bytes + stake.heldElsewhere() <= part.mostBytes();
-    return displaces && bounded ? null : overTotal;
+    // Room is made at the cost of one who has much more, so that two never displace each other.
+    return bounded && someoneHoldsOver(2 * (onNode + more)) ? null : overTotal;
+  }
+
+  /** A crowd that waits for room asks this over and over, so it seldom looks at every owner. */
+  private boolean someoneHoldsOver(long most) {
+    if (mostOfAnOwner > most) {
+      mostOfAnOwner = owners.values().stream().mapToLong(owner -> owner.bytes).max().orElse(0);
+    }
+    return mostOfAnOwner > most
+        || stake.largeAccounts().stream().anyMatch(name -> onNode(name) > most);
   }
 
   /** Whether the whole is within its size, with one more claim. */
@@ -115,6 +122,11 @@ public final class Pool {
     }
     long largest = Math.max(Math.max(more, part.shareBytes()), stake.largestOnNode());
     return total - largest + part.shareBytes() <= part.totalBytes() && total <= part.mostBytes();
+  }
+
+  private long onNode(String name) {
+    Owner owner = owners.get(name);
+    return (owner == null ? 0 : owner.bytes) + stake.heldElsewhere(name);
   }
 
   private long onNode(Owner owner) {
@@ -220,6 +232,7 @@ public final class Pool {
       }
       stake.accountHolds(owner, holder.bytes, holder.bytes + growth);
       holder.bytes += growth;
+      mostOfAnOwner = Math.max(mostOfAnOwner, holder.bytes);
       bytes += growth;
       stake.holds(bytes);
       if (now > 0) {
