@@ -9,6 +9,7 @@ import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -27,6 +28,9 @@ final class HeapAim {
 
   private static final int MOST_TIMES_KEPT = 12;
   private static final double BUSY_SHARE = 0.12;
+
+  /** The collector stops every thread, and keeps them stopped until a piece has its pages. */
+  private static final int PIECE_BYTES = (16 << 20) - 64;
 
   private final HotSpotDiagnosticMXBean jvm;
   private final GarbageCollectorMXBean minor;
@@ -76,35 +80,36 @@ final class HeapAim {
 
   private void follow(long firstBytes, LongSupplier loops) {
     long keptBytes = 0;
-    long spoiltCollection = 0;
-    // A small last step would gain little, and its ballast would fit the pages that there are.
+    // A small last step would gain little.
     for (long bytes = firstBytes; bytes + bytes / 2 < mostBytes; ) {
       long before = minor.getCollectionTime();
       sleepUninterruptibly(WATCH);
       double collecting = (double) (minor.getCollectionTime() - before) / WATCH.toMillis();
       GcInfo last = major.getLastGcInfo();
-      if (last != null && last.getId() > spoiltCollection) {
+      if (last != null) {
         MemoryUsage old = last.getMemoryUsageAfterGc().get("ZGC Old Generation");
         keptBytes = old == null ? 0 : old.getUsed();
       }
       // A domain that has split expects load, and growing is dear once that has come.
       if (2 * bytes <= loops.getAsLong() * firstBytes || isTooSmall(bytes, keptBytes, collecting)) {
         bytes = growTo(3 * bytes < mostBytes ? 2 * bytes : mostBytes);
-        // One that is under way may count the ballast as kept.
-        spoiltCollection = major.getCollectionCount() + 1;
       }
     }
   }
 
-  /** Returns the new aim. An array gets new pages only if it is larger than any gap in the old. */
+  /** Returns the new aim. */
   private long growTo(long bytes) {
-    Runtime runtime = Runtime.getRuntime();
     jvm.setVMOption(OPTION, Long.toString(bytes));
-    long words = (bytes - runtime.totalMemory()) / Long.BYTES;
-    // This runs too seldom to be compiled, so the unused array is really made.
-    var _ = new long[Math.clamp(words, 0, Integer.MAX_VALUE / 2)];
-    long reached = Math.min(bytes, runtime.totalMemory());
-    jvm.setVMOption(OPTION, Long.toString(reached));
-    return reached;
+    fillTo(bytes);
+    // The collector would otherwise find the heap full, and count the ballast as kept.
+    System.gc();
+    return bytes;
+  }
+
+  private static void fillTo(long bytes) {
+    var ballast = new ArrayList<byte[]>();
+    while (Runtime.getRuntime().totalMemory() < bytes && ballast.size() < bytes / PIECE_BYTES) {
+      ballast.add(new byte[PIECE_BYTES]);
+    }
   }
 }
