@@ -31,8 +31,10 @@ final class Connection extends Chain.Link<Connection> {
 
   long beatDueNanos;
 
-  /** Where it waits to be written. */
+  /** Where it waits to be written, and since when. */
   Outflow.@Nullable Line line;
+
+  long queuedNanos;
 
   /** Null unless it has lingered since its last write. */
   Lingering.@Nullable Stay stay;

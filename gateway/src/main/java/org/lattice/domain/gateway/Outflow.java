@@ -3,7 +3,7 @@ package org.lattice.domain.gateway;
 import static org.lattice.domain.schedule.Nanos.MICRO;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
-import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.function.BooleanSupplier;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
@@ -90,7 +90,7 @@ final class Outflow {
     private final long longestRestNanos;
     private final Stage waits;
     private final QueueMeter queue;
-    private final ArrayDeque<Connection> connections = new ArrayDeque<>();
+    private final LinkedHashSet<Connection> connections = new LinkedHashSet<>();
     private final Alarm turn = new Alarm(loop, this::write);
 
     /** How many are left of those that were waiting when this pass began. */
@@ -101,10 +101,6 @@ final class Outflow {
     private boolean running;
     private long movedNanos;
 
-    // Places in the line, counted from its start.
-    private long joined;
-    private long left;
-
     private Line(String name, long leastNanosPerWrite, long longestRestNanos) {
       this.longestRestNanos = longestRestNanos;
       waits = loop.meters().stage("wait_for_" + name);
@@ -113,9 +109,12 @@ final class Outflow {
     }
 
     private void add(Connection connection) {
+      if (connection.line != null) {
+        connection.line.connections.remove(connection);
+      }
       connection.line = this;
+      connection.queuedNanos = loop.nanos();
       connections.add(connection);
-      waits.begin(joined++);
       if (!running) {
         running = true;
         movedNanos = Math.max(loop.nanos(), restUntilNanos);
@@ -130,6 +129,8 @@ final class Outflow {
 
     private void write() {
       long now = loop.nanos();
+      // The other line may have taken some over.
+      leftInPass = Math.min(leftInPass, connections.size());
       if (leftInPass == 0) {
         passSize = connections.size();
         leftInPass = passSize;
@@ -140,14 +141,11 @@ final class Outflow {
       long pause = Math.min(writes, WRITES_PER_TURN) * pace;
       movedNanos = now;
       leftInPass -= writes;
-      for (int i = 0; i < writes; i++) {
-        Connection connection = connections.remove();
-        waits.end(left++);
-        // Otherwise the other line has taken it over.
-        if (connection.line == this) {
-          connection.line = null;
-          heartbeats.write(connection, now);
-        }
+      for (int i = 0; i < writes && !connections.isEmpty(); i++) {
+        Connection connection = connections.removeFirst();
+        waits.record(now - connection.queuedNanos);
+        connection.line = null;
+        heartbeats.write(connection, now);
       }
       queue.holds(connections.size());
       running = !connections.isEmpty();
@@ -169,7 +167,7 @@ final class Outflow {
     private long nanosPerWrite() {
       double share = sharesLoop ? load.share() : 0;
       long slowed = (long) (PACED_WRITE_NANOS * Math.max(0, share - FULL_SHARE) / (1.01 - share));
-      long slowest = LONGEST_WAIT_NANOS / Math.max(passSize, connections.size());
+      long slowest = LONGEST_WAIT_NANOS / Math.max(1, Math.max(passSize, connections.size()));
       return Math.max(leastNanosPerWrite, Math.min(slowed, slowest));
     }
   }

@@ -38,6 +38,23 @@ final class OutflowTest {
     assertThat(waiting()).isZero();
   }
 
+  @Test
+  void thoseWhoAreWrittenSoonerHoldUpNobodyInTheCrowd() {
+    Outflow outflow = new Outflow(process, gateway.heartbeats(), false, () -> false);
+    for (int i = 0; i < 20; i++) {
+      for (Connection connection : connections.subList(1, connections.size())) {
+        outflow.writeWithCrowd(connection);
+        outflow.writeSoon(connection);
+      }
+      scheduler.runFor(ofMillis(6));
+    }
+
+    outflow.writeWithCrowd(connections.getFirst());
+    scheduler.runFor(ofMillis(30));
+
+    assertThat(waiting()).isZero();
+  }
+
   private void queueAllOnAFullLoop(boolean sharesLoop) {
     Outflow outflow = new Outflow(process, gateway.heartbeats(), sharesLoop, () -> false);
     process.saturate();
