@@ -42,17 +42,31 @@ class ManyNodesBalanceTest extends ShardStory {
   }
 
   @Test
-  void aNodeThatIsBusyWithOtherWorkGivesUpItsClientsUntilThatEnds() {
+  void aNodeThatIsMerelyBusierThanTheOthersKeepsItsClients() {
     SimulatedNode busy = sharded.nodes().get(4);
-    busy.process().setTaskCost(Duration.ofNanos(20_000));
-    for (int i = 0; i < 200; i++) {
-      BusyShardsTest.spin(busy, busy.process().nanos() + ofMillis(60).toNanos());
-      federation.runFor(ofMillis(100));
-    }
+    int before = clients(busy);
+
+    keepBusy(busy, 60);
+
+    assertThat(clients(busy)).isEqualTo(before);
+  }
+
+  @Test
+  void aNodeThatIsOverloadedWithOtherWorkGivesUpItsClientsUntilThatEnds() {
+    SimulatedNode busy = sharded.nodes().get(4);
+    keepBusy(busy, 90);
     assertThat(clients(busy)).isLessThan(10);
 
     federation.runFor(ofSeconds(30));
     assertThat(clients(busy)).isGreaterThan(70);
+  }
+
+  private void keepBusy(SimulatedNode node, int percent) {
+    node.process().setTaskCost(Duration.ofNanos(20_000));
+    for (int i = 0; i < 200; i++) {
+      BusyShardsTest.spin(node, node.process().nanos() + ofMillis(percent).toNanos());
+      federation.runFor(ofMillis(100));
+    }
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import org.lattice.domain.gateway.Spread.Move;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
@@ -25,13 +25,8 @@ import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
 /**
- * Asks clients to move, a few at a time, to a node that has more room for them. Those that stay are
- * invited to keep {@link Standbys} at the same pace.
- *
- * <p>Otherwise they stay where a failure sent them, and the next failure moves most of the domain.
- * With one shard, the leader takes clients only while its followers are much busier than it is:
- * every keystroke of the domain waits for its thread, and if it fails, its successor has enough to
- * do without them.
+ * Tells the other nodes how loaded this one is, and asks its clients to move as {@link Spread}
+ * decides. Those that stay are invited to keep {@link Standbys}.
  */
 public final class Balance {
   private static final long TICK_NANOS = 50 * MILLI;
@@ -54,30 +49,10 @@ public final class Balance {
   private static final int TICKS_UNTIL_FAILED = 10;
 
   private static final int CALLS_PER_TICK = 100;
+  private static final double HASTY_MOVES_PER_SECOND = 100;
 
-  /** A smaller difference in room is noise. */
-  private static final double TOLERATED = 0.1;
-
-  /** The share of the domain's clients that moves in a second, for each unit of difference. */
-  private static final double GAIN = 0.2;
-
-  /** To a node that is idle. */
-  private static final double MOST_MOVES_PER_SECOND = 350;
-
-  /**
-   * More than the whole thread, because a busy node still has room: its rounds and writes carry
-   * more each. Otherwise a busy domain would never undo what a failure did to its spread.
-   */
-  private static final double FULL = 1.35;
-
-  /**
-   * In a split domain, a mean share of the clients counts as this much of a thread. It falls as the
-   * busiest node fills, since waits then matter more than an even spread.
-   */
-  private static final double MOST_WEIGHT = 0.65;
-
-  private static final double LEAST_WEIGHT = 0.1;
-  private static final double NEARLY_FULL = 0.85;
+  /** An election, or a sibling's clients coming over, fills a node for a moment. */
+  private static final long OVERLOAD_NANOS = 3 * SECOND;
 
   /** A node counts as busy within half a second, and as idle only over several. */
   private static final double RISE_PER_TICK = 0.1;
@@ -99,7 +74,9 @@ public final class Balance {
   private long stayingNanos;
 
   /** It starts high, because a node that has just begun to serve is slow at everything. */
-  private double busy = FULL;
+  private double busy = Spread.FULL;
+
+  private long easyNanos;
 
   private final Map<Integer, Double> owedMoves = new HashMap<>();
   private double owedInvitations;
@@ -111,7 +88,7 @@ public final class Balance {
 
   private boolean siblingAway;
 
-  private record Report(int node, NodeLoad nodeLoad, long nanos) {}
+  private record Report(NodeLoad nodeLoad, long nanos) {}
 
   /** The root's steers all of the node's gateways. Another shard's has none, and is idle. */
   public Balance(
@@ -123,6 +100,7 @@ public final class Balance {
     this.neighbours = neighbours;
     this.nodes = NodeList.of(settings, List.of());
     this.stayingNanos = loop.nanos();
+    this.easyNanos = loop.nanos();
     this.settings = settings;
     this.loop = loop;
     this.gateways = gateways;
@@ -150,13 +128,13 @@ public final class Balance {
 
   /** Adds what other nodes' balances go by, once the map has changed. */
   public NodeReport.Builder describe(NodeReport.Builder report) {
-    report.setClients(clients());
+    report.setClients(clients()).setMostClients(settings.budget().mostConnections());
     return serves() ? report.setClientsBusy(busy) : report;
   }
 
   /** From a sibling of the root, until the map has changed. */
   public void heard(int node, NodeLoad nodeLoad) {
-    reports.put(node, new Report(node, nodeLoad, loop.nanos()));
+    reports.put(node, new Report(nodeLoad, loop.nanos()));
   }
 
   private void tick() {
@@ -180,7 +158,8 @@ public final class Balance {
     stayingNanos = draining ? stayingNanos : loop.nanos();
     int size = nodes.numbers().size();
     if (!serves() || (!draining && slow.isEmpty() && (long) most * size < settings.crowd())) {
-      busy = serves() ? busy + (busiestShare() - busy) / 2 : FULL;
+      busy = serves() ? busy + (busiestShare() - busy) / 2 : Spread.FULL;
+      easyNanos = loop.nanos();
       setSiblingAway(false);
       ticksAway.clear();
       tick.after(QUIET_TICK_NANOS);
@@ -190,15 +169,19 @@ public final class Balance {
     if (ticks++ % TICKS_PER_REPORT == 0 && !map.hasChanged()) {
       siblings.accept(own);
     }
-    List<Report> takers =
-        reports.values().stream()
-            .filter(report -> !isDraining(report.node()) && !slow.contains(report.node()))
-            .toList();
+    var fit = new TreeMap<Integer, NodeLoad>();
+    reports.forEach((node, report) -> fit.put(node, report.nodeLoad()));
+    fit.keySet().removeIf(node -> isDraining(node) || slow.contains(node));
+    Spread spread = new Spread(own, fit);
     if (draining || slow.contains(settings.node())) {
-      drain(takers);
-    } else if (reports.size() > 1 && all >= settings.crowd() && !shed(own, takers, all)) {
-      // Two nodes that are left alone have no time to spare for handshakes.
-      invite(takers);
+      drain(spread);
+    } else if (all >= settings.crowd()) {
+      List<Move> moves = spread.settling(loop.nanos() - easyNanos > OVERLOAD_NANOS);
+      moves.forEach(this::move);
+      // Two nodes that are left alone, or that take clients in haste, have no time for standbys.
+      if (reports.size() > 1 && moves.stream().noneMatch(Balance::isHasty)) {
+        invite(List.copyOf(spread.takers().entrySet()));
+      }
     }
     setSiblingAway(reports.size() == 1);
     callStandbys();
@@ -228,7 +211,10 @@ public final class Balance {
           && report.hasClientsBusy()
           && roll.silentNanos(node) < FRESH_IN_ROLL_NANOS) {
         NodeLoad.Builder its =
-            NodeLoad.newBuilder().setClients(report.getClients()).setBusy(report.getClientsBusy());
+            NodeLoad.newBuilder()
+                .setClients(report.getClients())
+                .setBusy(report.getClientsBusy())
+                .setMostClients(report.getMostClients());
         heard(node, its.setLeads(node == leader).build());
       }
     }
@@ -273,8 +259,14 @@ public final class Balance {
   private NodeLoad measure(boolean leads) {
     double share = busiestShare();
     busy += (share - busy) * (share > busy ? RISE_PER_TICK : FALL_PER_TICK);
-    busy = leaving ? FULL : busy;
-    return NodeLoad.newBuilder().setClients(clients()).setBusy(busy).setLeads(leads).build();
+    busy = leaving ? Spread.FULL : busy;
+    easyNanos = share > Spread.OVERLOADED ? easyNanos : loop.nanos();
+    return NodeLoad.newBuilder()
+        .setClients(clients())
+        .setMostClients(settings.budget().mostConnections())
+        .setBusy(busy)
+        .setLeads(leads)
+        .build();
   }
 
   /**
@@ -293,95 +285,42 @@ public final class Balance {
   }
 
   /** A node that is only slow sends nobody away. */
-  private void drain(List<Report> takers) {
+  private void drain(Spread spread) {
     gateways.forEach(gateway -> gateway.post(gateway.standbys()::dropAll));
     if (loop.nanos() - stayingNanos < DRAIN_NANOS) {
-      // Or the first taker would get all of a few.
-      double part = 1 + (double) clients() / Math.max(1, takers.size());
-      takers.forEach(taker -> move(taker, Math.min(part, mostPerSecond(taker))));
+      spread.emptying().forEach(this::move);
     } else {
       gateways.forEach(
           gateway -> gateway.post(() -> gateway.connections().sendAway(SENT_AWAY_PER_TICK)));
     }
   }
 
-  /** To the roomier half. Returns whether that takes all the handshakes that one has time for. */
-  private boolean shed(NodeLoad own, List<Report> takers, int all) {
-    // Where a leader is to be spared, a node's clients are weighed against all. Otherwise against
-    // the mean.
-    double norm =
-        neighbours.map().shards().size() == 1
-            ? 2.0 * all / reports.size()
-            : all / (reports.size() + 1.0);
-    ToDoubleFunction<NodeLoad> room =
-        neighbours.map().shards().size() == 1 ? one -> room(one, norm) : roomAmongShards(norm);
-    List<Report> roomiest =
-        takers.stream()
-            .sorted(Comparator.comparingDouble(taker -> -room.applyAsDouble(taker.nodeLoad())))
-            .limit(reports.size() / 2)
-            .toList();
-    boolean full = false;
-    for (Report taker : roomiest) {
-      double level = room.applyAsDouble(taker.nodeLoad()) - TOLERATED;
-      // All that have less room send it clients, and together no more than two would.
-      long givers =
-          1
-              + reports.values().stream()
-                  .filter(other -> room.applyAsDouble(other.nodeLoad()) < level)
-                  .count();
-      double perSecond =
-          Math.clamp(GAIN * norm * (level - room.applyAsDouble(own)), 0, mostPerSecond(taker));
-      move(taker, perSecond * Math.min(1, 2.0 / givers));
-      full |= perSecond >= mostPerSecond(taker);
-    }
-    return full;
+  private static boolean isHasty(Move move) {
+    return move.perSecond() > HASTY_MOVES_PER_SECOND;
   }
 
-  private void move(Report taker, double perSecond) {
-    double owed = owedMoves.getOrDefault(taker.node(), 0.0) + perSecond * tickNanos / SECOND;
-    owedMoves.put(taker.node(), owed % 1);
+  private void move(Move move) {
+    double owed = owedMoves.getOrDefault(move.node(), 0.0) + move.perSecond() * tickNanos / SECOND;
+    owedMoves.put(move.node(), owed % 1);
     if (owed >= 1) {
-      String url = nodes.urlOf(taker.node());
+      String url = nodes.urlOf(move.node());
       Gateway fullest = Collections.max(gateways, Comparator.comparingInt(Gateway::clients));
-      fullest.post(() -> fullest.connections().askToMove((int) owed, url));
+      fullest.post(() -> fullest.connections().askToMove((int) owed, move.urgent(), url));
     }
   }
 
   /** To each sibling in turn, so that they would share this node's clients. */
-  private void invite(List<Report> siblings) {
+  private void invite(List<Map.Entry<Integer, NodeLoad>> siblings) {
     Gateway gateway = gateways.get((int) (ticks / Math.max(1, siblings.size()) % gateways.size()));
     long quick = settings.quickClients() * siblings.size() / 2 / gateways.size();
     for (int i = 0; i < siblings.size(); i++) {
-      Report next = siblings.get((int) ((ticks + i) % siblings.size()));
-      owedInvitations += mostPerSecond(next) * TICK_NANOS / SECOND / siblings.size();
+      var next = siblings.get((int) ((ticks + i) % siblings.size()));
+      owedInvitations +=
+          Spread.mostPerSecond(next.getValue()) * TICK_NANOS / SECOND / siblings.size();
       int invitations = (int) owedInvitations;
-      String url = nodes.urlOf(next.node());
+      String url = nodes.urlOf(next.getKey());
       gateway.post(() -> gateway.connections().inviteStandbys(invitations, quick, url));
       owedInvitations %= 1;
     }
-  }
-
-  private static double mostPerSecond(Report to) {
-    return MOST_MOVES_PER_SECOND * Math.min(1, spare(to.nodeLoad()));
-  }
-
-  /** A multiple of spare time, so that under enough load the leader takes some too. */
-  private static double room(NodeLoad nodeLoad, double norm) {
-    double share = nodeLoad.getClients() / norm;
-    return spare(nodeLoad) * ((nodeLoad.getLeads() ? 0.5 : 1) - share / 2);
-  }
-
-  /** Copies and leaders load the nodes unequally, and clients fill what those leave. */
-  private ToDoubleFunction<NodeLoad> roomAmongShards(double meanClients) {
-    double busiest =
-        reports.values().stream()
-            .mapToDouble(one -> one.nodeLoad().getBusy())
-            .reduce(busy, Math::max);
-    double weight = Math.clamp(NEARLY_FULL - busiest, LEAST_WEIGHT, MOST_WEIGHT);
-    return one -> spare(one) - weight * one.getClients() / meanClients;
-  }
-
-  private static double spare(NodeLoad nodeLoad) {
-    return Math.max(0, FULL - nodeLoad.getBusy());
   }
 }

@@ -31,7 +31,7 @@ final class Connections {
   /** Those still to be invited, this time round, to keep a standby. */
   private final Queue<Connection> uninvited = new ArrayDeque<>();
 
-  /** Longest undisturbed first. */
+  /** The oldest first. */
   private final LinkedHashSet<Connection> all = new LinkedHashSet<>();
 
   private final Map<String, AccountUse> accounts = new HashMap<>();
@@ -96,14 +96,17 @@ final class Connections {
                 connection.goodbye(Goodbye.Cause.UNAVAILABLE, "this node is being drained"));
   }
 
-  void askToMove(int clients, String url) {
-    for (int left = clients; left > 0 && !all.isEmpty(); left--) {
-      Connection connection = all.getFirst();
-      if (loop.nanos() - connection.disturbedNanos < SETTLED_NANOS) {
-        return;
-      }
-      connection.disturbedNanos = loop.nanos();
-      all.addLast(connection);
+  /** Those who type or watch typing go first if it is {@code urgent}, and otherwise last. */
+  void askToMove(int clients, boolean urgent, String url) {
+    long now = loop.nanos();
+    List<Connection> asked =
+        heartbeats
+            .byActivity(urgent)
+            .filter(connection -> now - connection.disturbedNanos >= SETTLED_NANOS)
+            .limit(clients)
+            .toList();
+    for (Connection connection : asked) {
+      connection.disturbedNanos = now;
       connection.send(connection.frameThatNamesANode().setMoveTo(url).build().toByteString());
     }
   }

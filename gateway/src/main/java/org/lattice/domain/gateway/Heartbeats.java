@@ -5,7 +5,9 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
@@ -105,6 +107,15 @@ final class Heartbeats {
       connection.pulse.connections.remove(connection);
       connection.pulse = null;
     }
+  }
+
+  /** All connections, from the most active to the idle or the other way round. */
+  Stream<Connection> byActivity(boolean activeFirst) {
+    return (activeFirst ? pulses : pulses.reversed())
+        .stream()
+            .flatMap(
+                pulse ->
+                    Stream.iterate(pulse.connections.first(), Objects::nonNull, Connection::next));
   }
 
   /** The client has typed, or is about to be shown typing. */
