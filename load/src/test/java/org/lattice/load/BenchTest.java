@@ -1,6 +1,7 @@
 package org.lattice.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -103,6 +104,29 @@ final class BenchTest {
             "d1-node0", "d1-node1", "d1-node2", "stand-ins-0", "shard-0", "worker-0");
     assertThat(phase.findValues("loop_busy")).hasSize(3).allMatch(busy -> busy.asDouble() > 0);
     assertThat(phase.findValues("submit_to_saved")).isNotEmpty();
+  }
+
+  @Test
+  void realPagesAreTimedAcrossTheRelay() throws IOException {
+    Path app = Scenarios.FOLDER.resolveSibling("web/dist").toAbsolutePath();
+    assumeTrue(Files.exists(app), "./lattice test builds the web app first");
+    System.setProperty("lattice.web", app.toString());
+    try {
+      bench(
+          Scenarios.FOLDER.resolve("smoke.json"),
+          "--focus=0",
+          "--max-seconds=4",
+          "--pages=3",
+          "--report",
+          file("report"));
+    } finally {
+      System.clearProperty("lattice.web");
+    }
+
+    JsonNode drawn = report().at("/phases/0/drawn");
+    assertThat(drawn.get("samples").asInt()).isPositive();
+    assertThat(drawn.get("missing").asInt()).isZero();
+    assertThat(drawn.get("p50_ms").asDouble()).as("the relay's least delay").isGreaterThan(30);
   }
 
   @Test

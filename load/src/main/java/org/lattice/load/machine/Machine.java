@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.pages.Pages;
 import org.lattice.load.progress.Board;
 import org.lattice.load.progress.Progress;
 import org.lattice.load.progress.Script;
@@ -41,6 +42,7 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
       closer.register(() -> Folders.delete(work));
       var processes = new Processes(this);
       closer.register(() -> stop(processes));
+      var pages = closer.register(new Pages(run, options.pages));
       if (host.equals(run.board().getHostString())) {
         closer.register(new Board(boardListenAddress(), run.id(), run.parts()));
       }
@@ -49,17 +51,20 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
       }
       String part = RunFolder.machinePart(host);
       follow(
-          closer.register(Progress.join(run.board(), run.id(), part, CLOCK_EVERY)), processes, log);
+          closer.register(Progress.join(run.board(), run.id(), part, CLOCK_EVERY)),
+          processes,
+          pages,
+          log);
     } catch (ConfigException e) {
       throw new BenchException("" + e.getMessage(), e);
     }
   }
 
-  private void follow(Progress progress, Processes processes, Consumer<String> log)
+  private void follow(Progress progress, Processes processes, Pages pages, Consumer<String> log)
       throws IOException, InterruptedException {
     var timeline = new Timeline(run.scenario().phases().size());
     var script = new Script(run.scenario(), progress, timeline, log);
-    var supervisor = new Supervisor(this, processes, progress, log);
+    var supervisor = new Supervisor(this, processes, pages, progress, log);
     Thread watchdog = Thread.startVirtualThread(supervisor::watch);
     try {
       script.play(supervisor);

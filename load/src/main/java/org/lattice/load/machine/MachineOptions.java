@@ -49,6 +49,13 @@ public final class MachineOptions {
           "An earlier release's bin/lattice. Domains that the scenario upgrades begin with it.")
   @Nullable Path earlierRelease;
 
+  @Option(
+      names = "--pages",
+      paramLabel = "N",
+      description =
+          "Also run N pairs of Chromium pages here, and time each key until the other page draws it.")
+  int pages;
+
   public boolean profiles() {
     return profile != null;
   }

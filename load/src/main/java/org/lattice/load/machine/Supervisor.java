@@ -14,6 +14,7 @@ import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.MachineResult;
 import org.lattice.load.measure.MachineResult.AppliedFault;
 import org.lattice.load.measure.ResultFile;
+import org.lattice.load.pages.Pages;
 import org.lattice.load.progress.Part;
 import org.lattice.load.progress.Progress;
 import org.lattice.load.recording.JsonLines;
@@ -30,17 +31,20 @@ final class Supervisor implements Part {
   private final Consumer<String> log;
   private final Scenario scenario;
   private final Processes processes;
+  private final Pages pages;
   private final Faults faults;
   private final Meter meter;
   private final List<String> crashes = new CopyOnWriteArrayList<>();
   private final List<Integer> hits = new ArrayList<>();
   private volatile boolean measuring;
 
-  Supervisor(Machine machine, Processes processes, Progress progress, Consumer<String> log) {
+  Supervisor(
+      Machine machine, Processes processes, Pages pages, Progress progress, Consumer<String> log) {
     this.progress = progress;
     this.log = log;
     this.machine = machine;
     this.processes = processes;
+    this.pages = pages;
     scenario = machine.run().scenario();
     faults = new Faults(machine.run(), processes, progress.clock());
     meter = new Meter(processes);
@@ -50,6 +54,7 @@ final class Supervisor implements Part {
   public void perform(Step step) throws IOException, InterruptedException {
     switch (step) {
       case START -> start();
+      case CONNECT -> pages.open(machine.work().resolve("chromium"));
       case COPY_DISKS -> faults.copyDisks();
       case IMPAIR -> {
         Parallel.forEach(processes.shards, shard -> shard.impair(scenario));
@@ -72,6 +77,7 @@ final class Supervisor implements Part {
   @Override
   public void begin(int phase) throws IOException {
     measuring = true;
+    pages.begin(phase);
     meter.mark();
   }
 
@@ -152,7 +158,7 @@ final class Supervisor implements Part {
         .toList();
   }
 
-  private void writeResult() throws IOException {
+  private void writeResult() throws IOException, InterruptedException {
     String part = RunFolder.machinePart(machine.host());
     ResultFile.write(
         machine.out(),
@@ -162,6 +168,7 @@ final class Supervisor implements Part {
             machine.options().nodeCores,
             meter.uses(machine.work()),
             meter.relayUse(),
+            pages.drawn(),
             faults.applied(),
             hits,
             crashes));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.scenario.Scenario.Group;
+import org.lattice.node.launch.JvmOptions;
 
 /**
  * The JVM flags of workers and stand-ins. Their stalls would count as the servers' latency, so they
@@ -39,7 +40,7 @@ final class ToolJvm {
         Math.min(domains * MIB_PER_STAND_IN, MOST_MIB_FOR_STAND_INS)
             + (long) (actions * STAND_IN_MIB_PER_ACTION_A_SECOND);
     var flags = new ArrayList<>(flags(wantedMib, memoryShare));
-    flags.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    flags.addAll(JvmOptions.inherited());
     return flags;
   }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCores how many cores each node was pinned to; 0 if it was not
  * @param relay for each phase, what this machine's relay shards carried
+ * @param drawn for each phase, from a key in one of this machine's pages until another showed it
  * @param hits for each of the scenario's faults in order, how many processes and links it hit here
  * @param crashes the nodes that ended by themselves, with the ends of their logs
  */
@@ -16,6 +17,7 @@ public record MachineResult(
     int nodeCores,
     List<ProcessUse> processes,
     List<RelayUse> relay,
+    List<Latencies> drawn,
     List<AppliedFault> faults,
     List<Integer> hits,
     List<String> crashes) {

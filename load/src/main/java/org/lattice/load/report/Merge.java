@@ -161,7 +161,10 @@ public final class Merge {
       if (Objects.equals(phase.caughtUp(), false)) {
         problems.add("phase " + phase.name() + " did not catch up in time");
       }
-      long undelivered = phase.delivered().missing() + phase.deliveredLocally().missing();
+      long undelivered =
+          phase.delivered().missing()
+              + phase.deliveredLocally().missing()
+              + phase.drawn().missing();
       if (phase.saved().missing() + phase.open().missing() + undelivered > 0) {
         problems.add(
             "phase %s is missing %d saves, %d opens and %d deliveries"
@@ -215,6 +218,8 @@ public final class Merge {
         machines.stream()
             .map(machine -> machine.relay().get(index))
             .reduce(RelayUse.NONE, RelayUse::plus);
+    var drawn = new Latencies();
+    machines.forEach(machine -> drawn.add(machine.drawn().get(index)));
     Scenario.Phase planned = scenario.phases().get(index);
     return new Report.Phase(
         planned.name(),
@@ -236,6 +241,7 @@ public final class Merge {
         Times.of(audited.local()),
         Times.of(delivered),
         Times.of(audited.neverLeft()),
+        Times.of(drawn),
         groups,
         cpuByRole,
         processes);

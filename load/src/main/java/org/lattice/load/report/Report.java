@@ -58,6 +58,7 @@ public record Report(
       Times deliveredLocally,
       Times delivered,
       Times neverLeft,
+      Times drawn,
       List<Groups> groups,
       @JsonProperty("cpu_s_by_role") Map<Role, Double> cpuSByRole,
       List<Use> processes) {}

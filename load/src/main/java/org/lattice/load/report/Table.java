@@ -53,6 +53,7 @@ public final class Table {
     if (phase.groups().size() > 1) {
       phase.groups().forEach(g -> times("  " + g.typists() + " > " + g.viewers(), g.delivered()));
     }
+    times("drawn in Chromium", phase.drawn());
     use("nodes", phase, Role::isNode);
     use("leaders", phase, Role.LEADER::equals);
     use("stand-ins", phase, Role.STAND_INS::equals);

@@ -59,15 +59,19 @@ public final class JvmOptions {
     return options;
   }
 
+  /** Where this process finds the web app and native libraries. */
+  public static List<String> inherited() {
+    return INHERITED.stream()
+        .filter(property -> System.getProperty(property) != null)
+        .map(property -> "-D" + property + "=" + System.getProperty(property))
+        .toList();
+  }
+
   /** The kind is "node" or "relay". */
   static List<String> forServer(String kind, List<String> extra) {
     List<String> options = new ArrayList<>(read("server"));
     options.addAll(read(kind));
-    for (String property : INHERITED) {
-      if (System.getProperty(property) != null) {
-        options.add("-D" + property + "=" + System.getProperty(property));
-      }
-    }
+    options.addAll(inherited());
     options.addAll(extra);
     options.addAll(
         Splitter.on(' ')

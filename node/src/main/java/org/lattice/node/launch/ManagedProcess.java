@@ -56,6 +56,13 @@ public final class ManagedProcess implements AutoCloseable {
     return new ManagedProcess(main.getName(), config, jvmOptions);
   }
 
+  /** Not a JVM. Its log is named after {@code folder}. */
+  public static ManagedProcess program(Path folder, List<String> command) {
+    var program = new ManagedProcess("", folder, List.of());
+    program.runAs(command);
+    return program;
+  }
+
   /** Keeps its later lives on these cores. Empty means any. */
   public synchronized void pinTo(List<Integer> allowed) {
     cores = List.copyOf(allowed);
@@ -119,6 +126,13 @@ public final class ManagedProcess implements AutoCloseable {
       sendKill();
       started().onExit().join();
     }
+  }
+
+  /** The same, for one whose children would otherwise go on writing for a moment. */
+  public synchronized void killWithDescendants() {
+    List<ProcessHandle> descendants = isRunning() ? started().descendants().toList() : List.of();
+    kill();
+    descendants.forEach(ProcessHandle::destroyForcibly);
   }
 
   /** Does not wait. On a busy machine the process may take seconds to go. */
