@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.platform.Chain;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Sampling;
+import org.lattice.platform.meter.Trace;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerFrame;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -53,6 +56,7 @@ final class Connection extends Chain.Link<Connection> {
   private boolean closed;
   private String address = "";
   private ByteString unsent = ByteString.EMPTY;
+  private Trace.@Nullable Group traced;
   private long snapshotBytes;
   private long writtenNanos;
 
@@ -200,6 +204,14 @@ final class Connection extends Chain.Link<Connection> {
     }
   }
 
+  /** Its next write carries that delta. */
+  void traceNextWrite(long id) {
+    if (traced == null) {
+      traced = gateway.loop().meters().trace().group();
+    }
+    traced.add(id);
+  }
+
   void submitted() {
     gateway.heartbeats().quicken(this);
     takesTurns = gateway.loop().nanos() - writtenNanos < TURN_NANOS;
@@ -260,6 +272,10 @@ final class Connection extends Chain.Link<Connection> {
       return;
     }
     snapshotBytes = Math.min(snapshotBytes, queued + unsent.size());
+    if (traced != null) {
+      traced.pass(Probe.WRITTEN, Sampling.subject(address));
+      traced = null;
+    }
     link.send(unsent.concat(promise));
     writtenNanos = gateway.loop().nanos();
     stay = null;

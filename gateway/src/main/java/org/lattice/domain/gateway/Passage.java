@@ -19,6 +19,7 @@ import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Chain;
 import org.lattice.platform.Mesh;
 import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Sampling;
 import org.lattice.platform.meter.Trace;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -193,7 +194,7 @@ final class Passage {
       case ToGateway.Update update -> {
         Chain<Opened> audience = audiences.getOrDefault(update.conversation(), NOBODY);
         int viewers = atNode(audience);
-        trace(update);
+        trace(update, audience);
         for (Opened opened = audience.first(); opened != null; opened = opened.next()) {
           opened.show(update, viewers);
         }
@@ -231,10 +232,17 @@ final class Passage {
     }
   }
 
-  private void trace(ToGateway.Update update) {
+  private void trace(ToGateway.Update update, Chain<Opened> audience) {
     Trace trace = routes.gateway().loop().meters().trace();
     for (Tracing.Followed change : Tracing.followedIn(trace, update.frame())) {
       trace.mark(Probe.AT_GATEWAY, change.id(), node());
+      for (Opened opened = audience.first(); opened != null; opened = opened.next()) {
+        String address = opened.connection.address();
+        if (address.equals(change.author())
+            || Sampling.followsViewer(change.id(), address, audience.size())) {
+          opened.connection.traceNextWrite(change.id());
+        }
+      }
     }
   }
 
