@@ -22,7 +22,7 @@ export * from "./document/origins";
 export { UndoHistory } from "./document/undo";
 export * from "./http-api";
 export * from "./names";
-export { Client, type ClientOptions } from "./session/client";
+export { Client, type ClientOptions, type InboxNews } from "./session/client";
 export type { ConnectionState, Socket } from "./session/connection";
 export type { Access, Conversation, HostStatus } from "./session/conversation";
 export { Listeners } from "./session/listeners";

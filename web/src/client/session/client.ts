@@ -1,4 +1,4 @@
-import { Goodbye_Cause } from "../generated/lattice/client_pb";
+import { Goodbye_Cause, type InboxNews as WireNews } from "../generated/lattice/client_pb";
 import { domainOf, isConversation } from "../names";
 import { Connection, type ConnectionState, type Endpoint, type Incoming } from "./connection";
 import { Conversation } from "./conversation";
@@ -14,13 +14,23 @@ export interface ClientOptions extends Endpoint {
   readonly store?: SubmissionStore;
   /** Whether to hear of changes to conversations that are not open. */
   readonly watchInbox?: boolean;
+  /** As `watchInbox`, but for `inboxNews` in place of `inboxChanges`. */
+  readonly inboxNews?: boolean;
 }
+
+/** What has happened to one of the account's conversations. client.proto explains each field. */
+export type InboxNews = Readonly<Omit<WireNews, "$typeName" | "$unknown">>;
+
+/** A node of 0.5.0 does not say what has happened. */
+const ANYTHING = { changed: true, personal: true, read: true, held: true, refused: true };
 
 /** One account's link to its server. It reconnects, resumes and resends by itself. */
 export class Client {
   readonly stateChanges = new Listeners();
   /** Names a conversation of this account that has changed. */
   readonly inboxChanges = new Listeners<string>();
+  /** That a conversation has `changed` comes once, until `hearAgain`. */
+  readonly inboxNews = new Listeners<InboxNews>();
   /** Fires when a delta is made, held, saved or refused, in any conversation. */
   readonly saveChanges = new Listeners();
   /** Fires when deltas will never be saved, with all that they would have done. */
@@ -68,6 +78,11 @@ export class Client {
   /** The domain's nodes, the one in use first. */
   get nodes(): readonly string[] {
     return this.connection.nodes;
+  }
+
+  /** How long after connecting to ask for what it has missed, so that a crowd does not ask at once. */
+  get catchUpMs(): number {
+    return this.connection.catchUpMs;
   }
 
   /** Over all conversations, open or not. It leaves out refusals that `refusals` has delivered. */
@@ -127,6 +142,11 @@ export class Client {
     return this.conversations.has(id) ? [] : this.outbox.withdraw(id);
   }
 
+  /** Asks for the next news that the conversation has changed, or for what was kept back. */
+  hearAgain(id: string): void {
+    this.connection.send({ case: "hearAgain", value: id });
+  }
+
   retryNow(): void {
     this.connection.retryNow();
   }
@@ -163,7 +183,8 @@ export class Client {
 
   private restore(): void {
     this.subscriptions.reset();
-    if (this.options.watchInbox) this.connection.send({ case: "watchInbox", value: true });
+    if (this.options.watchInbox || this.options.inboxNews)
+      this.connection.send({ case: "watchInbox", value: true });
     for (const conversation of this.conversations.values()) conversation.sendOpen();
     this.outbox.resendAll();
   }
@@ -192,6 +213,10 @@ export class Client {
         break;
       case "inboxChanged":
         this.announcer.tell(this.inboxChanges, message.value);
+        this.announcer.tell(this.inboxNews, { ...ANYTHING, conversation: message.value });
+        break;
+      case "inboxNews":
+        this.announcer.tell(this.inboxNews, message.value);
         break;
       case "welcome":
         this.nameSuffix = message.value.nameSuffix;

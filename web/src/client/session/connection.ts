@@ -18,6 +18,9 @@ const LONG_IDLE_MS = 50_000;
 const SHORTEST_SPREAD_MS = 500;
 const LEAST_QUEUE_MS = 4000;
 const IDLE_PER_PATIENCE = 3;
+/** A client that has heard nothing for longer was away itself, and is in no crowd. */
+const BRIEF_ABSENCE_MS = 30_000;
+const CATCH_UP_PER_CROWD = 4;
 /** A frame is sent once its deltas reach this size. */
 const FRAME_BYTES = 64 << 10;
 /** What a node keeps while it checks the token, counting a little more for each message. */
@@ -40,6 +43,7 @@ export interface Endpoint {
   /** The base URLs of some of the domain's nodes. The server names the rest. */
   readonly nodes: readonly string[];
   readonly token: string;
+  readonly inboxNews?: boolean;
   readonly openSocket: (url: string) => Socket;
   /**
    * Whether a node answers a plain request. With it, sockets are not dialled through an outage:
@@ -69,6 +73,10 @@ export class Connection {
   state: ConnectionState = "connecting";
   /** The node in use comes first. */
   nodes: readonly string[];
+  /** See `Client.catchUpMs`. */
+  catchUpMs = 0;
+  /** By the wall clock, since no other goes on while the device sleeps. */
+  private heardMs = 0;
   private socket: Socket | undefined;
   private probe: Promise<boolean> | undefined;
   private spare: Socket | undefined;
@@ -223,7 +231,8 @@ export class Connection {
     this.slowDials = 0;
     this.calmSince = performance.now();
     if (this.patience > 1) this.awaitFrame();
-    this.send({ case: "hello", value: { protocol: PROTOCOL, token: this.endpoint.token } });
+    const { token, inboxNews } = this.endpoint;
+    this.send({ case: "hello", value: { protocol: PROTOCOL, token, inboxNews } });
     this.listener.opened();
   }
 
@@ -245,6 +254,7 @@ export class Connection {
       if (kind.case === "goodbye") this.goodbye(kind.value);
       if (this.socket !== socket) return;
     }
+    if (this.state === "connected") this.heardMs = Date.now();
     this.awaitFrame();
     if (nodes.length > 0 && !this.spare) this.learn(nodes);
     if (!this.standby && this.nodes.indexOf(standbyAt) > 0) {
@@ -310,6 +320,8 @@ export class Connection {
   }
 
   private welcome({ nodes, node, silenceMs, answerMs }: wire.Welcome): void {
+    const isInCrowd = Math.abs(Date.now() - this.heardMs) < BRIEF_ABSENCE_MS;
+    this.catchUpMs = isInCrowd ? Math.random() * CATCH_UP_PER_CROWD * this.watchdog.crowdMs : 0;
     this.nodeNumber = node;
     this.watchdog.answerMs = answerMs;
     this.watchdog.gatherMs = 0;

@@ -55,6 +55,9 @@ export class Conversation {
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
+  /** Of the changes that have come since it opened: the time of the last, and the last message typed in. */
+  changedMs = 0;
+  typedIn: number | undefined;
   /** Where the cursor belongs in a document that a refusal has made. */
   interruptedAt: Place | undefined;
   /** Whether the server's last answer was a removal. It lasts while `reopen` asks again. */
@@ -216,6 +219,11 @@ export class Conversation {
     if (!byEdit) this.scheduleCursor(this.cursorSentMs + CURSOR_GAP_MS - Date.now());
   }
 
+  /** Raises the account's read mark. It may be lost, as any cursor may. `InboxNews.read` confirms it. */
+  markRead(version: number): void {
+    this.sendCursor(version);
+  }
+
   /** Asks again for a conversation that the server closed. */
   reopen(): void {
     if (["notFound", "removed", "tooMany"].includes(this.access)) this.reload();
@@ -364,7 +372,9 @@ export class Conversation {
   }
 
   receiveClosed({ cause }: wire.Closed): void {
-    if (cause === wire.Closed_Cause.DIVERGED && this.takeover) {
+    // A takeover resumes from before its deltas, which may be before a removal and a return.
+    const isOfBase = cause === wire.Closed_Cause.DIVERGED || cause === wire.Closed_Cause.REMOVED;
+    if (isOfBase && this.takeover) {
       this.abandon(this.takeover);
       return;
     }
@@ -428,6 +438,10 @@ export class Conversation {
 
   private apply(document: LocalDocument, change: Change, byVersion: number): void {
     const mine = change.author === this.parts.address;
+    this.changedMs = change.timeMs;
+    for (const op of change.ops)
+      if (op.kind === "edit" && op.steps.some(({ kind }) => kind === "insert"))
+        this.typedIn = op.message;
     if (mine) this.parts.outbox.cameBack(change.writer, change.number);
     if (mine && change.writer === this.writer.id) {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
@@ -519,7 +533,7 @@ export class Conversation {
     this.cursorTimer = setTimeout(() => this.sendCursor(), Math.max(0, delayMs));
   }
 
-  private sendCursor(): void {
+  private sendCursor(read = 0): void {
     if (this.access !== "open") return;
     const { place } = this;
     const cursor = {
@@ -530,6 +544,7 @@ export class Conversation {
       message: BigInt(place?.message.id ?? 0),
       anchor: place?.message.items.positionAfter(place.anchor),
       head: place?.message.items.positionAfter(place.head),
+      read: BigInt(read),
     };
     this.parts.send({ case: "cursors", value: { conversation: this.id, cursors: [cursor] } });
     this.cursorSentMs = Date.now();

@@ -4,7 +4,10 @@ import type { Incoming, Outgoing } from "./connection";
 const FENCE = "~";
 
 export type OpenRequest = Extract<Outgoing, { case: "open" }>["value"] & { conversation: string };
-export type AboutConversation = Extract<Incoming, { value: { conversation: string } }>;
+export type AboutConversation = Exclude<
+  Extract<Incoming, { value: { conversation: string } }>,
+  { case: "inboxNews" }
+>;
 
 /**
  * Matches what a socket brings to the Open that it is for. Answers do not name their Open, and one

@@ -54,6 +54,7 @@ public final class Client {
   private Credentials credentials;
   private boolean flushQueued;
   private boolean watchingInbox;
+  private boolean takesNews;
 
   public Client(Loop loop, ClientTransport transport, Settings settings, ClientListener listener) {
     this.loop = loop;
@@ -141,6 +142,20 @@ public final class Client {
   public void watchInbox() {
     watchingInbox = true;
     send(ClientMessage.newBuilder().setWatchInbox(true));
+  }
+
+  /**
+   * As {@link #watchInbox}, but for {@link ClientListener#inboxNews}, which says what happened.
+   * Call it before {@link #connect}.
+   */
+  public void watchInboxNews() {
+    takesNews = true;
+    watchInbox();
+  }
+
+  /** Asks for the next news that the conversation has changed, or for what was kept back. */
+  public void hearAgain(String conversation) {
+    send(ClientMessage.newBuilder().setHearAgain(conversation));
   }
 
   /** Every delta that is not known to be saved, for a later client to {@link #resend}. */
@@ -297,7 +312,11 @@ public final class Client {
   /** Tells a new socket everything, without waiting a round trip for its welcome. */
   void greet() {
     Hello hello =
-        Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(credentials.token()).build();
+        Hello.newBuilder()
+            .setProtocol(Protocols.CLIENT)
+            .setToken(credentials.token())
+            .setInboxNews(takesNews)
+            .build();
     send(ClientMessage.newBuilder().setHello(hello));
     subscriptions.reset();
     conversations.values().forEach(OpenConversation::subscribe);
@@ -324,6 +343,7 @@ public final class Client {
       case SAVED -> answer(message.getSaved().getWriter(), message);
       case REFUSED -> answer(message.getRefused().getWriter(), message);
       case DEFERRED -> answer(message.getDeferred().getWriter(), message);
+      case INBOX_NEWS -> listener.inboxNews(message.getInboxNews());
       case INBOX_CHANGED -> listener.inboxChanged(message.getInboxChanged());
       // The first two are the connection's. The last is something that a newer server added.
       case WELCOME, GOODBYE, KIND_NOT_SET -> {}

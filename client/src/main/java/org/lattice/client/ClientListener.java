@@ -3,6 +3,7 @@ package org.lattice.client;
 import java.net.URI;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.InboxNews;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Hears about a client's connection, on its loop. */
@@ -27,6 +28,9 @@ public interface ClientListener {
 
   /** See {@link Client#watchInbox}. */
   default void inboxChanged(String conversation) {}
+
+  /** See {@link Client#watchInboxNews}. A node of release 0.5.0 calls {@link #inboxChanged}. */
+  default void inboxNews(InboxNews news) {}
 
   /**
    * For recording: each message as it is handed to the socket, but for fences. Must not call the

@@ -194,6 +194,16 @@ public final class OpenConversation {
     presence().show(message, anchor, head);
   }
 
+  /**
+   * Marks the document as read, along with the cursor that is being shown. It may be lost, as any
+   * cursor may, and so is one within a second of the last.
+   */
+  public void markRead() {
+    if (presence != null) {
+      presence.markRead();
+    }
+  }
+
   public void hideCursor() {
     if (presence != null) {
       presence.hide();

@@ -35,6 +35,10 @@ final class Presence {
   private final LinkedHashMap<WriterId, Selection> others = new LinkedHashMap<>();
 
   private @Nullable Selection own;
+
+  /** Unless 0, a read mark for the next announcement. */
+  private long read;
+
   private Loop.@Nullable Timer announcement;
   private Loop.@Nullable Timer expiry;
 
@@ -56,6 +60,14 @@ final class Presence {
     dropOwn();
     own = new Selection(message, ends, loop.nanos());
     announcement = loop.schedule(0, this::announce);
+  }
+
+  void markRead() {
+    if (announcement != null) {
+      read = conversation.version();
+      announcement.cancel();
+      announcement = loop.schedule(0, this::announce);
+    }
   }
 
   void hide() {
@@ -151,7 +163,8 @@ final class Presence {
       announcement = loop.schedule(gathering, this::announce);
       return;
     }
-    Cursor.Builder cursor = Cursor.newBuilder().setMessage(own.message);
+    Cursor.Builder cursor = Cursor.newBuilder().setMessage(own.message).setRead(read);
+    read = 0;
     if (!own.ends.isEmpty()) {
       cursor.setAnchor(own.ends.getFirst().itemPosition());
       cursor.setHead(own.ends.getLast().itemPosition());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.current.Copies;
 import org.lattice.domain.inbox.Filter;
 import org.lattice.domain.inbox.InboxPage;
@@ -37,6 +38,31 @@ public final class Inbox {
   /** The most recently changed first, with the status of each copy. */
   public CompletableFuture<InboxPage> list(InboxQuery query) {
     return page(query, false);
+  }
+
+  /** A page of this conversation alone, from its shard. It fails if the inbox lacks it. */
+  public CompletableFuture<InboxPage> entry(String conversation) {
+    return domain
+        .call(
+            services -> {
+              Freshness freshness = new Freshness(domain, services, address);
+              return judged(
+                  () -> services.inboxes().only(address, conversation, freshness::notice),
+                  freshness,
+                  MOST_LISTINGS);
+            })
+        .thenApply(
+            portion -> {
+              if (portion.partial()) {
+                throw new UnavailableException("the conversation is too large for this node");
+              }
+              if (portion.entries().isEmpty()) {
+                throw portion.end() == null
+                    ? DeniedException.notFound(conversation)
+                    : new UnavailableException("the conversation is still being checked");
+              }
+              return InboxPage.of(portion.entries(), null, false);
+            });
   }
 
   /** As {@link #list}, but it asks no host. */

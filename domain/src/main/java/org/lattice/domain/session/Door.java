@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.lattice.domain.inbox.News;
 import org.lattice.domain.inbox.NewsMark;
+import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.passage.Outlet;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
@@ -38,8 +39,8 @@ final class Door implements News.Subscriber {
   }
 
   @Override
-  public void changed(String address, List<String> conversations) {
-    send(new ToGateway.News(address, conversations, doors.lastAccountChange()));
+  public void changed(String address, List<Notice> notices) {
+    send(new ToGateway.News(address, notices, doors.lastAccountChange()));
   }
 
   @Override

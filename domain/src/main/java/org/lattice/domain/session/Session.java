@@ -20,6 +20,7 @@ import org.lattice.document.PrivateReplies;
 import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.passage.HandedBack;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
@@ -229,6 +230,14 @@ final class Session {
       // Later, because a caller may be walking the very lists that this changes.
       sessions.loop().execute(this::release);
     }
+  }
+
+  long nanos() {
+    return sessions.loop().nanos();
+  }
+
+  void markRead(ConversationCopy copy, long version) {
+    sessions.markRead(address, copy, version);
   }
 
   void forget(String conversation) {

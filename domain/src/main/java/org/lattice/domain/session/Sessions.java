@@ -12,6 +12,7 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.inbox.News;
+import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
@@ -57,6 +58,13 @@ public final class Sessions implements Ledger.Listener {
     this.views = views;
     this.news = news;
     this.idleResumes = new IdleResumes(parts);
+  }
+
+  void markRead(String address, ConversationCopy copy, long version) {
+    Command mark = ReadMarks.raise(parts.ledger(), address, copy, version);
+    if (mark != null) {
+      parts.leadership().send(mark);
+    }
   }
 
   /** The ledger has been opened. */

@@ -1,5 +1,7 @@
 package org.lattice.domain.session;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's interest in one conversation. */
 final class Viewer {
+  private static final long MARK_GAP_NANOS = SECOND;
+
   /** A viewer passes through these in order, skipping those that do not apply. */
   enum State {
     /** Until this node has the domain's latest commit. */
@@ -59,6 +63,11 @@ final class Viewer {
   /** While resuming, the last version sent. */
   long position;
 
+  /** The last version that it has marked as read, and when. */
+  private long read;
+
+  private long readNanos;
+
   Viewer(Session session, View view, ToShard.Open asked) {
     this.session = session;
     this.view = view;
@@ -75,6 +84,19 @@ final class Viewer {
   void moved(Cursor cursor) {
     if (state == State.LIVE || resumed) {
       view.room().moved(this, session.address(), cursor);
+      if (cursor.getRead() > read) {
+        markRead(cursor.getRead());
+      }
+    }
+  }
+
+  /** Each mark is a command in the log. One that comes too soon is lost, as any cursor may be. */
+  private void markRead(long version) {
+    long now = session.nanos();
+    if (read == 0 || now - readNanos >= MARK_GAP_NANOS) {
+      read = version;
+      readNanos = now;
+      session.markRead(view.copy(), version);
     }
   }
 

@@ -22,6 +22,7 @@ public final class Inboxes {
 
   private static final int PLACE_BYTES = 256;
   private static final int MOST_LISTING_BYTES = 8 << 20;
+  private static final Stretch WHOLE = new Stretch(Point.TOP, null, Stretch.NOT_BEGUN, _ -> false);
 
   private final Listing.Parts listingParts;
   private final Loads scans;
@@ -57,6 +58,13 @@ public final class Inboxes {
     return new Listing(listingParts, this, address, query, stretch, reading).start();
   }
 
+  /** One conversation, archived or not, unless the inbox lacks it. It needs no index. */
+  public CompletableFuture<Portion> only(
+      String address, String conversation, Consumer<String> reading) {
+    InboxQuery query = new InboxQuery("", null, "", 1);
+    return new Listing(listingParts, this, address, query, WHOLE, reading).startWith(conversation);
+  }
+
   public CompletableFuture<Portion.Prospect> prospect(
       String address, InboxQuery query, Stretch stretch) {
     return new Listing(listingParts, this, address, query, stretch, _ -> {}).prospect();
@@ -64,8 +72,7 @@ public final class Inboxes {
 
   /** The account's last changed conversations, of which none is read. */
   public CompletableFuture<List<String>> latest(String address, int most) {
-    Stretch all = new Stretch(Point.TOP, null, Stretch.NOT_BEGUN, _ -> false);
-    return prospect(address, new InboxQuery("", null, "", most), all)
+    return prospect(address, new InboxQuery("", null, "", most), WHOLE)
         .thenApply(found -> found.next().stream().map(Point::conversation).toList());
   }
 

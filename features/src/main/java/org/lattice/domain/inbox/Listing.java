@@ -136,6 +136,21 @@ final class Listing {
             });
   }
 
+  /** As {@link #start}, but of one conversation at most. */
+  CompletableFuture<Portion> startWith(String conversation) {
+    return parts
+        .calls()
+        .read(() -> ledger.conversation(conversation))
+        .thenCompose(
+            copy -> {
+              CompletableFuture<Portion> result = parts.calls().start();
+              boolean listed = ledger.access().lists(copy, address);
+              walk.confine(listed ? List.of(Place.of(copy)) : List.of());
+              work(result);
+              return result;
+            });
+  }
+
   CompletableFuture<Portion.Prospect> prospect() {
     return parts
         .calls()

@@ -3,6 +3,7 @@ package org.lattice.domain.inbox;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
@@ -10,12 +11,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Mentions;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
@@ -35,10 +36,11 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
- * Tells gateways which conversations of their watching accounts have changed, in one pass a second
+ * Tells gateways what has happened to their watching accounts' conversations, in one pass a second
  * at most. A keystroke only moves its conversation to the end of a list.
  *
  * <p>Every copy keeps that list, watched or not, so a gateway can carry on at any copy from the
@@ -51,8 +53,11 @@ public final class News implements Ledger.Listener {
   private static final int PER_STEP = 512;
 
   /** Their keys begin with an address and a conversation. */
-  private static final Set<Byte> OWN_TABLES =
-      Set.of(Keys.READ.of()[0], Keys.CHOICES.of()[0], Keys.KEPT.of()[0]);
+  private static final Map<Byte, Integer> KINDS_OF_TABLES =
+      Map.of(
+          Keys.READ.of()[0], Notice.READ,
+          Keys.CHOICES.of()[0], Notice.PERSONAL,
+          Keys.KEPT.of()[0], Notice.REFUSED);
 
   private final Ledger ledger;
   private final Access access;
@@ -60,6 +65,7 @@ public final class News implements Ledger.Listener {
   private final LongSupplier era;
   private final Batcher batcher;
   private final Alarm quiet;
+  private final LingeringHolds holds;
 
   /** The oldest first. */
   private final Chain<Latest> recent = new Chain<>();
@@ -83,14 +89,14 @@ public final class News implements Ledger.Listener {
 
   /** A gateway. It must not call back. */
   public interface Subscriber {
-    void changed(String address, List<String> conversations);
+    void changed(String address, List<Notice> notices);
 
     /** It has been told all up to there, for the accounts that it had at that serial. */
     void toldThrough(long serial, NewsMark mark);
   }
 
   /** With no address, it concerns all who take part. */
-  private record Change(String conversation, @Nullable String address) {}
+  private record Change(String conversation, @Nullable String address, int kinds) {}
 
   /** The log index at which a change last happened. */
   private static final class Latest extends Chain.Link<Latest> {
@@ -109,6 +115,9 @@ public final class News implements Ledger.Listener {
     this.era = era;
     this.batcher = new Batcher(loop, GAP_NANOS, this::beginPass);
     this.quiet = new Alarm(loop, this::keepUp);
+    this.holds =
+        new LingeringHolds(
+            loop, ledger, (author, id) -> tell(author, List.of(new Notice(id, Notice.HELD))));
   }
 
   /** It begins afresh, with no accounts. */
@@ -163,31 +172,54 @@ public final class News implements Ledger.Listener {
     if (copy.news instanceof Latest known && recent.contains(known)) {
       note(known);
     } else {
-      Latest found = find(copy.id(), null);
+      Latest found = find(copy.id(), null, Notice.CHANGED);
       copy.news = found;
       note(found);
+    }
+    for (Version version : segment.versions()) {
+      noteMentions(copy, version.entry().delta().ops());
     }
     if (segment.endsAtRemoval() && !Declining.is(segment.versions().getLast().entry().delta())) {
       for (Op op : segment.versions().getLast().entry().ops()) {
         if (op instanceof Op.RemoveParticipant removal
             && access.wasInvited(copy, removal.address())) {
-          note(copy.id(), removal.address());
+          note(copy.id(), removal.address(), Notice.PERSONAL);
         }
+      }
+    }
+  }
+
+  private void noteMentions(ConversationCopy copy, List<Op> ops) {
+    if (!Iterables.any(ops, Mentions::mayMake)) {
+      return;
+    }
+    for (Mentions.Made made : Mentions.madeBy(ops)) {
+      if (made.whom().equals(Mentions.EVERYONE)) {
+        note(copy.id(), null, Notice.PERSONAL);
+      } else if (copy.locals().contains(made.whom())) {
+        noteUnlessBarred(copy, made.whom(), Notice.PERSONAL);
       }
     }
   }
 
   @Override
   public void cut(ConversationCopy copy, Set<String> localsBefore) {
-    localsBefore.forEach(address -> noteUnlessBarred(copy, address));
-    note(copy.id(), null);
+    localsBefore.forEach(address -> noteUnlessBarred(copy, address, Notice.ANYTHING));
+    note(copy.id(), null, Notice.ANYTHING);
   }
 
   /** The author's other devices show what is held, and a departure takes it off their lists. */
   @Override
   public void held(ConversationCopy copy, WriterId writer) {
-    if (access.wasInvited(copy, writer.author())) {
-      note(copy.id(), writer.author());
+    if (!access.wasInvited(copy, writer.author())) {
+      return;
+    }
+    if (Access.isLeaving(copy, writer)) {
+      note(copy.id(), writer.author(), Notice.PERSONAL);
+    }
+    note(copy.id(), writer.author(), Notice.HELD);
+    if (watched.containsKey(writer.author())) {
+      holds.add(copy, writer);
     }
   }
 
@@ -196,7 +228,7 @@ public final class News implements Ledger.Listener {
   public void refused(ConversationCopy copy, Refusal refusal) {
     if (Names.isAt(refusal.getAuthor(), ledger.domain())
         && access.wasInvited(copy, refusal.getAuthor())) {
-      note(copy.id(), refusal.getAuthor());
+      note(copy.id(), refusal.getAuthor(), Notice.REFUSED | Notice.PERSONAL);
     }
   }
 
@@ -207,14 +239,15 @@ public final class News implements Ledger.Listener {
         command,
         (address, conversation) -> {
           if (mayKnowOf(address, conversation)) {
-            note(conversation, address);
+            note(conversation, address, Notice.PERSONAL);
           }
         });
     for (Row row : command.getRows().getRowsList()) {
-      if (OWN_TABLES.contains(row.getKey().byteAt(0))) {
+      Integer kinds = KINDS_OF_TABLES.get(row.getKey().byteAt(0));
+      if (kinds != null) {
         byte[] key = row.getKey().toByteArray();
         String address = Keys.name(key, 1);
-        note(Keys.name(key, Keys.READ.of(address).length), address);
+        note(Keys.name(key, Keys.READ.of(address).length), address, kinds);
       }
     }
   }
@@ -224,14 +257,14 @@ public final class News implements Ledger.Listener {
         && Blocks.declinedAt(ledger.store(), conversation, address) == 0;
   }
 
-  private void noteUnlessBarred(ConversationCopy copy, String address) {
+  private void noteUnlessBarred(ConversationCopy copy, String address, int kinds) {
     if (!access.isBarred(copy, address)) {
-      note(copy.id(), address);
+      note(copy.id(), address, kinds);
     }
   }
 
-  private void note(String conversation, @Nullable String address) {
-    note(find(conversation, address));
+  private void note(String conversation, @Nullable String address, int kinds) {
+    note(find(conversation, address, kinds));
   }
 
   private void note(Latest latest) {
@@ -244,8 +277,8 @@ public final class News implements Ledger.Listener {
     }
   }
 
-  private Latest find(String conversation, @Nullable String address) {
-    return byChange.computeIfAbsent(new Change(conversation, address), Latest::new);
+  private Latest find(String conversation, @Nullable String address, int kinds) {
+    return byChange.computeIfAbsent(new Change(conversation, address, kinds), Latest::new);
   }
 
   private long rememberedAfter() {
@@ -299,8 +332,8 @@ public final class News implements Ledger.Listener {
     }
   }
 
-  private void tell(String address, List<String> conversations) {
-    for (List<String> some : Lists.partition(conversations, PER_STEP)) {
+  private void tell(String address, List<Notice> notices) {
+    for (List<Notice> some : Lists.partition(notices, PER_STEP)) {
       watched.get(address).forEach(subscriber -> subscriber.changed(address, some));
     }
   }
@@ -311,7 +344,7 @@ public final class News implements Ledger.Listener {
     private final Map<Subscriber, Long> serials = new LinkedHashMap<>(subscribers);
     private final Map<String, Long> lackAfter = newcomers;
     private final Deque<Map.Entry<Change, Long>> changes = new ArrayDeque<>();
-    private final LinkedHashMap<String, Set<String>> untold = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Map<String, Notice>> untold = new LinkedHashMap<>();
 
     /** The accounts that are told of everything, each with the key at which that goes on. */
     private final LinkedHashMap<String, byte[]> unlisted = new LinkedHashMap<>();
@@ -337,7 +370,7 @@ public final class News implements Ledger.Listener {
         spread();
       } else if (!untold.isEmpty()) {
         var next = untold.pollFirstEntry();
-        tell(next.getKey(), List.copyOf(next.getValue()));
+        tell(next.getKey(), List.copyOf(next.getValue().values()));
       } else if (!unlisted.isEmpty()) {
         var next = unlisted.pollFirstEntry();
         list(next.getKey(), next.getValue());
@@ -363,7 +396,7 @@ public final class News implements Ledger.Listener {
               mark(address, change);
             }
           }
-        } else if (lacks(change.address(), index)) {
+        } else if (lacks(change.address(), index) && !isLeftToHolds(change)) {
           mark(change.address(), change);
         }
       }
@@ -374,8 +407,18 @@ public final class News implements Ledger.Listener {
           && watched.containsKey(address);
     }
 
+    /** Only an account that has just come was not there for {@link #holds} to look after. */
+    private boolean isLeftToHolds(Change change) {
+      return change.kinds() == Notice.HELD && !lackAfter.containsKey(change.address());
+    }
+
     private void mark(String address, Change change) {
-      untold.computeIfAbsent(address, _ -> new LinkedHashSet<>(2)).add(change.conversation());
+      untold
+          .computeIfAbsent(address, _ -> new LinkedHashMap<>(2))
+          .merge(
+              change.conversation(),
+              new Notice(change.conversation(), change.kinds()),
+              Notice::and);
     }
 
     private void list(String address, byte[] from) {
@@ -389,6 +432,7 @@ public final class News implements Ledger.Listener {
           page.stream()
               .map(key -> Keys.name(key, prefix.length))
               .filter(conversation -> mayKnowOf(address, conversation))
+              .map(conversation -> new Notice(conversation, Notice.ANYTHING))
               .toList());
       if (page.size() == PER_STEP) {
         unlisted.put(address, Keys.next(page.getLast()));

@@ -111,11 +111,7 @@ public final class PageMaker {
 
   public InboxPage page() {
     List<Entry> entries = found.values().stream().sorted(comparing(Entry::shown)).toList();
-    return new InboxPage(
-        entries.stream().map(Entry::summary).toList(),
-        over ? null : cursor(),
-        partial,
-        entries.stream().map(Entry::copy).toList());
+    return InboxPage.of(entries, over ? null : cursor(), partial);
   }
 
   private String cursor() {

@@ -52,6 +52,11 @@ record Place(long rank, String conversation, long stamp, long version, long chan
     return recency == 0 ? timeMillis : Limits.MAX_INTEGER + recency;
   }
 
+  /** In the same order as ranks, and small enough for any JSON reader. */
+  static long recency(long rank) {
+    return rank - Limits.MAX_INTEGER;
+  }
+
   static long stamp(ByteString hash) {
     return hash.asReadOnlyByteBuffer().getLong();
   }

@@ -28,6 +28,7 @@ final class Walk {
   private @Nullable CompletableFuture<Found.Batch> awaited;
   private Point at;
   private boolean partHasMore = true;
+  private boolean confined;
   private boolean over;
   private boolean partial;
 
@@ -54,6 +55,13 @@ final class Walk {
     }
   }
 
+  /** It meets these places, and seeks no others. */
+  void confine(List<Place> only) {
+    ahead.addAll(only);
+    partHasMore = false;
+    confined = true;
+  }
+
   long sinceIndex() {
     return next.sinceIndex();
   }
@@ -75,7 +83,7 @@ final class Walk {
   /** The next place. Null if something is {@link #awaited}, or it {@link #isOver}. */
   @Nullable Place peek() {
     Point through = stretch.through();
-    while (ahead.isEmpty() && (partHasMore || (through == null && !isLate()))) {
+    while (ahead.isEmpty() && (partHasMore || (through == null && !isLate() && !confined))) {
       if (!partHasMore) {
         at = Point.LATE;
         next = next.from(at, next.least());

@@ -86,11 +86,14 @@ public final class Room {
   }
 
   static Cursor signed(Cursor cursor, String author) {
-    if (cursor.getAuthor().equals(author) && cursor.getUnknownFields().getSerializedSize() == 0) {
+    if (cursor.getAuthor().equals(author)
+        && cursor.getRead() == 0
+        && cursor.getUnknownFields().getSerializedSize() == 0) {
       return cursor;
     }
     return cursor.toBuilder()
         .setAuthor(author)
+        .clearRead()
         .setUnknownFields(UnknownFieldSet.getDefaultInstance())
         .build();
   }

@@ -51,6 +51,9 @@ final class Dealings {
 
   private boolean watchesInbox;
 
+  /** Null unless its Hello asked for InboxNews. */
+  @Nullable Tidings tidings;
+
   final HandedBack handedBack = new HandedBack();
 
   private boolean gathering;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.lattice.domain.inbox.NewsMark;
+import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.schedule.Batcher;
@@ -53,8 +54,8 @@ final class InboxWatches {
   /** The exceptions: those added by these, for which no copy has yet looked back. */
   private final Map<Passage, Queue<Asked>> asked = new LinkedHashMap<>();
 
-  /** For each conversation, the {@link ToGateway.Accounts} that its news waits for. */
-  private final Map<Connection, Map<String, Long>> held = new LinkedHashMap<>();
+  /** For each notice, the {@link ToGateway.Accounts} that it waits for. */
+  private final Map<Connection, Map<Notice, Long>> held = new LinkedHashMap<>();
 
   private long serial;
   private int heldCount;
@@ -77,7 +78,7 @@ final class InboxWatches {
 
   void remove(Connection connection) {
     String address = connection.address();
-    Map<String, Long> own = held.remove(connection);
+    Map<Notice, Long> own = held.remove(connection);
     heldCount -= own == null ? 0 : own.size();
     if (watchers.remove(address, connection)
         && !watchers.containsKey(address)
@@ -116,11 +117,11 @@ final class InboxWatches {
   void heard(ToGateway.News news) {
     for (Connection connection : watchers.get(news.address())) {
       if (connection.dealings().accountsIndex() >= news.accounts()) {
-        news.conversations().forEach(conversation -> tell(connection, conversation));
+        news.notices().forEach(notice -> tell(connection, notice));
       } else if (heldCount < MOST_HELD) {
-        Map<String, Long> own = held.computeIfAbsent(connection, _ -> new LinkedHashMap<>(2));
-        for (String conversation : news.conversations()) {
-          heldCount += own.putIfAbsent(conversation, news.accounts()) == null ? 1 : 0;
+        Map<Notice, Long> own = held.computeIfAbsent(connection, _ -> new LinkedHashMap<>(2));
+        for (Notice notice : news.notices()) {
+          heldCount += own.putIfAbsent(notice, news.accounts()) == null ? 1 : 0;
         }
       } else {
         connection.goodbye(Goodbye.Cause.UNAVAILABLE, "the token cannot be checked now");
@@ -134,7 +135,7 @@ final class InboxWatches {
   }
 
   void release(Connection connection) {
-    Map<String, Long> own = held.get(connection);
+    Map<Notice, Long> own = held.get(connection);
     if (own == null) {
       return;
     }
@@ -152,11 +153,25 @@ final class InboxWatches {
     }
   }
 
-  private void tell(Connection connection, String conversation) {
-    connection.sendBy(
-        loop.nanos() + DELAY_NANOS,
-        ClientFrames.of(ServerMessage.newBuilder().setInboxChanged(conversation).build()),
-        1);
+  void hearAgain(Connection connection, String conversation) {
+    Tidings tidings = connection.dealings().tidings;
+    Notice missed = tidings == null ? null : tidings.hearAgain(conversation);
+    if (missed != null) {
+      tell(connection, missed);
+    }
+  }
+
+  private void tell(Connection connection, Notice notice) {
+    Tidings tidings = connection.dealings().tidings;
+    if (tidings == null) {
+      send(connection, ServerMessage.newBuilder().setInboxChanged(notice.conversation()));
+    } else if (tidings.takes(notice)) {
+      send(connection, ServerMessage.newBuilder().setInboxNews(notice.toNews()));
+    }
+  }
+
+  private void send(Connection connection, ServerMessage.Builder news) {
+    connection.sendBy(loop.nanos() + DELAY_NANOS, ClientFrames.of(news.build()), 1);
   }
 
   private void tellShards() {

@@ -194,6 +194,7 @@ final class Input implements ClientInput {
         }
       }
       case WATCH_INBOX -> dealings.watchInbox(message.getWatchInbox());
+      case HEAR_AGAIN -> gateway.routes().watches().hearAgain(connection, message.getHearAgain());
       case KIND_NOT_SET -> {}
     }
   }
@@ -204,6 +205,7 @@ final class Input implements ClientInput {
       refuse("this server speaks protocol " + Protocols.CLIENT);
     } else {
       early = new ArrayList<>(0);
+      connection.dealings().tidings = hello.getInboxNews() ? new Tidings() : null;
       connection.signIn(hello.getToken());
     }
   }

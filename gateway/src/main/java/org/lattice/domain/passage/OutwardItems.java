@@ -1,7 +1,11 @@
 package org.lattice.domain.passage;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.passage.ToGateway.Shown;
 import org.lattice.domain.passage.ToGateway.Stopped;
@@ -66,7 +70,8 @@ public final class OutwardItems implements Outlet<ToGateway> {
           out.setNews(
               Outward.News.newBuilder()
                   .setAddress(news.address())
-                  .addAllConversations(news.conversations())
+                  .addAllConversations(Lists.transform(news.notices(), Notice::conversation))
+                  .addAllKinds(Lists.transform(news.notices(), Notice::kinds))
                   .setAccounts(news.accounts()));
       case ToGateway.Told told ->
           out.setConversation(told.conversation()).setViewer(told.viewer()).setTold(told.message());
@@ -171,8 +176,7 @@ public final class OutwardItems implements Outlet<ToGateway> {
             new ToGateway.Presence(in.getPresence().getCursors(), in.getPresence().getDelayNanos());
         case NEWS -> {
           Outward.News news = in.getNews();
-          yield new ToGateway.News(
-              news.getAddress(), news.getConversationsList(), news.getAccounts());
+          yield new ToGateway.News(news.getAddress(), notices(news), news.getAccounts());
         }
         case TOLD ->
             new ToGateway.Told(session, in.getConversation(), in.getViewer(), in.getTold());
@@ -210,6 +214,15 @@ public final class OutwardItems implements Outlet<ToGateway> {
         case FIRST_PIECE, NEXT_PIECE, KIND_NOT_SET ->
             throw new IllegalStateException("not a message: " + in.getKindCase());
       };
+    }
+
+    private static List<Notice> notices(Outward.News news) {
+      List<Notice> notices = new ArrayList<>(news.getConversationsCount());
+      for (int i = 0; i < news.getConversationsCount(); i++) {
+        int kinds = i < news.getKindsCount() ? news.getKinds(i) : Notice.ANYTHING;
+        notices.add(new Notice(news.getConversations(i), kinds));
+      }
+      return notices;
     }
 
     private Shown shown(Outward in, Shown.Kind kind, Outward.Frame frame) {

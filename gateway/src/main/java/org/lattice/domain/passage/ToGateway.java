@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.lattice.domain.inbox.NewsMark;
+import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Cursors;
@@ -49,11 +50,8 @@ public sealed interface ToGateway {
    */
   record Accounts(long index) implements ToGateway {}
 
-  /**
-   * These of an account's conversations changed, none of them after a later change of {@link
-   * Accounts}.
-   */
-  record News(String address, List<String> conversations, long accounts) implements ToGateway {}
+  /** None of it happened after a later change of {@link Accounts}. */
+  record News(String address, List<Notice> notices, long accounts) implements ToGateway {}
 
   /**
    * All news up to there has been told, for the {@link ToShard.Watch} with that serial and those

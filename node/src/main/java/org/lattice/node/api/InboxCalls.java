@@ -1,11 +1,12 @@
 package org.lattice.node.api;
 
-import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Filter;
+import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.program.HeldTexts;
@@ -38,6 +39,7 @@ final class InboxCalls {
       boolean markedUnread,
       @Nullable Long match,
       long updatedMs,
+      long recency,
       List<Bodies.Listed> participants,
       int participantCount,
       @Nullable String parent,
@@ -68,17 +70,13 @@ final class InboxCalls {
             call.server().queue()::isCrowded);
     return new Inbox(call.domain(), call.address())
         .list(query)
-        .thenApply(
-            page ->
-                Bodies.json(
-                    new Page(
-                        Streams.zip(
-                                page.conversations().stream(),
-                                page.copies().stream().map(CopyStatus::of),
-                                InboxCalls::entry)
-                            .toList(),
-                        page.next(),
-                        page.partial())));
+        .thenApply(page -> Bodies.json(new Page(entries(page), page.next(), page.partial())));
+  }
+
+  static CompletableFuture<Response> one(Call call) {
+    return new Inbox(call.domain(), call.address())
+        .entry(call.conversation())
+        .thenApply(page -> Bodies.json(entry(page, 0)));
   }
 
   static CompletableFuture<Response> unread(Call call) {
@@ -148,7 +146,12 @@ final class InboxCalls {
         page.more());
   }
 
-  private static Entry entry(Summary summary, CopyStatus status) {
+  private static List<Entry> entries(InboxPage page) {
+    return IntStream.range(0, page.conversations().size()).mapToObj(i -> entry(page, i)).toList();
+  }
+
+  private static Entry entry(InboxPage page, int index) {
+    Summary summary = page.conversations().get(index);
     Attention attention = summary.attention();
     return new Entry(
         summary.id(),
@@ -167,9 +170,10 @@ final class InboxCalls {
         attention.markedUnread(),
         summary.match(),
         summary.updatedMillis(),
+        page.recencies().get(index),
         Bodies.listed(summary.participants(), summary.absent()),
         summary.participantCount(),
         summary.parent(),
-        status);
+        CopyStatus.of(page.copies().get(index)));
   }
 }

@@ -16,6 +16,7 @@ final class TokenUses {
           "GET C/changes",
           "GET C/events",
           "GET C/export",
+          "GET C/entry",
           "GET C/attention",
           "GET C/participants",
           "GET C/names",

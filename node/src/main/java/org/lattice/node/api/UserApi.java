@@ -129,6 +129,7 @@ public final class UserApi {
         new Route("POST", CONVERSATION + "/successor", WriteCalls::succeed, "wait"),
         new Route("POST", CONVERSATION + "/files", FileCalls::add, "name"),
         new Route("GET", CONVERSATION + "/files/{digest}", FileCalls::read, "wait"),
+        new Route("GET", CONVERSATION + "/entry", InboxCalls::one),
         new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
         new Route("GET", CONVERSATION + "/attention", AttentionCalls::read),
         new Route("PATCH", CONVERSATION + "/attention", AttentionCalls::choose),

@@ -703,6 +703,21 @@ paths:
         "204": { description: "Marked, unless a later version was already." }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/conversations/{host}/{name}/entry:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: readEntry
+      summary: Read one conversation's entry in your inbox, archived or not
+      responses:
+        "200":
+          description: As the list has it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/InboxEntry" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/conversations/{host}/{name}/attention:
     parameters:
       - $ref: "#/components/parameters/Host"
@@ -1239,7 +1254,7 @@ components:
         snippet: { type: string }
     InboxEntry:
       type: object
-      required: [id, title, snippet, version, readVersion, unread, invited, newGuest, addedAgain, mentioned, muted, archived, markedUnread, updatedMs, participants, participantCount, copy]
+      required: [id, title, snippet, version, readVersion, unread, invited, newGuest, addedAgain, mentioned, muted, archived, markedUnread, updatedMs, recency, participants, participantCount, copy]
       properties:
         copy: { $ref: "#/components/schemas/CopyStatus" }
         id: { $ref: "#/components/schemas/ConversationId" }
@@ -1257,6 +1272,7 @@ components:
         archived: { type: boolean, description: "Until the next mention or, unless it is muted, until others type." }
         markedUnread: { type: boolean, description: Until it is next marked as read. }
         match: { $ref: "#/components/schemas/MessageId" }
+        recency: { type: integer, format: int64, description: The inbox has the highest first. It is no time. }
         updatedMs: { $ref: "#/components/schemas/Time" }
         participants:
           type: array

@@ -334,6 +334,9 @@ class HttpApiTest extends ApiFixture {
     Answer found = bob.through(b.urls().getLast()).call("GET conversations?q=OUTAGE+down");
     assertThat(found.at("/conversations/0/unread")).isEqualTo("1");
     assertThat(found.at("/conversations/0/snippet")).isEqualTo("🔥 db is down");
+    assertThat(bob.call("GET " + pad + "/entry").at("/recency"))
+        .isEqualTo(found.at("/conversations/0/recency"));
+    assertThat(bob.call("GET " + pad + "/entry").at("/unread")).isEqualTo("1");
   }
 
   @Test
