@@ -292,6 +292,33 @@ test("waits longer each time for a snapshot that is slow to arrive", async () =>
   expect(sockets).toHaveLength(3);
 });
 
+test("finds each silent death as soon as the first, though large frames come in time", async () => {
+  const waitsMs: number[] = [];
+  for (let death = 0; death < 8; death++) {
+    for (let beat = 0; beat < 5; beat++) {
+      node().heartbeat(3000);
+      await tick(1500);
+      node().tell({ case: "inboxChanged", value: "x".repeat(5000) });
+    }
+    node().heartbeat(3000);
+    const [dead, diedAt] = [node(), performance.now()];
+    while (node() === dead) await tick(100);
+    waitsMs.push(performance.now() - diedAt);
+    await reconnect();
+    node().tell({ case: "resumed", value: { conversation: ID, version: 1n } });
+  }
+  expect(Math.max(...waitsMs)).toBeLessThan(6500);
+});
+
+test("backs off from sockets that are dropped just after their welcome", async () => {
+  for (const startAt = performance.now(); performance.now() - startAt < 15_000; await tick(20)) {
+    if (node().closed) continue;
+    node().accept(NODES);
+    node().close();
+  }
+  expect(sockets.length).toBeLessThan(15);
+});
+
 test("after a refusal, keeps the text and carries on as a new writer", async () => {
   await type("ok lost wordz");
   conversation.edit((edits) => edits.delete(message(), message().items.slice(13)));

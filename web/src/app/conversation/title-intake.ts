@@ -52,7 +52,7 @@ export class TitleIntake {
       this.held = { title, sinceMs };
       return field;
     }
-    this.alone = { value: this.withoutTaken(field).value, takenMs: Date.now() };
+    this.alone = { value: this.withoutTaken(field).value, takenMs: performance.now() };
     this.stages = [];
     return withTitle(field, title);
   }
@@ -76,7 +76,7 @@ export class TitleIntake {
 
   private withoutTaken(field: Field): Field {
     const { alone } = this;
-    const isRecent = alone && Date.now() - alone.takenMs < TITLE_PAUSE_MS;
+    const isRecent = alone && performance.now() - alone.takenMs < TITLE_PAUSE_MS;
     return isRecent ? withTitle(field, alone.value) : field;
   }
 }

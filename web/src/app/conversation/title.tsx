@@ -54,7 +54,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
       own.current = undefined;
     const mine = own.current;
     const hasFocus = input === document.activeElement;
-    const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - Date.now() : 0;
+    const typingMs = mine && hasFocus ? mine.timeMs + TITLE_PAUSE_MS - performance.now() : 0;
     const isLost = mine !== undefined && !holds(title, mine);
     setReplaced(isLost ? mine.title : undefined);
     if (typingMs <= 0) intake.paused();
@@ -97,7 +97,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
     own.current = {
       title,
       before,
-      timeMs: Date.now(),
+      timeMs: performance.now(),
       overwritten,
       document: conversation.document,
     };

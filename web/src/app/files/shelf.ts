@@ -9,14 +9,28 @@ export function isPicture({ type, size }: { type: string; size: number }): boole
   return PICTURE.test(type) && size <= MOST_PICTURE_BYTES;
 }
 
+interface Kept {
+  readonly picture: Promise<Blob>;
+  bytes: number;
+}
+
 let last: Shelf | undefined;
+/** The account's pictures by conversation and digest, the longest unused first. */
+const pictures = new Map<string, Kept>();
+
+function makeRoom(): void {
+  let bytes = [...pictures.values()].reduce((sum, kept) => sum + kept.bytes, 0);
+  for (const [key, kept] of pictures) {
+    if (bytes <= MOST_KEPT_BYTES) return;
+    pictures.delete(key);
+    bytes -= kept.bytes;
+  }
+}
 
 /** The files of the conversation on screen. It outlives rows, which come and go as the list scrolls. */
 export class Shelf {
   /** The digests that have been shown in it, and so may be pasted into it. */
   readonly seen = new Set<string>();
-  private readonly pictures = new Map<string, Promise<Blob>>();
-  private keptBytes = 0;
 
   private constructor(
     private readonly api: HttpApi,
@@ -24,6 +38,7 @@ export class Shelf {
   ) {}
 
   static of(api: HttpApi, conversation: string): Shelf {
+    if (last?.api !== api) pictures.clear();
     if (last?.api !== api || last.conversation !== conversation)
       last = new Shelf(api, conversation);
     return last;
@@ -34,22 +49,24 @@ export class Shelf {
   }
 
   picture(file: FileInfo): Promise<Blob> {
-    const known = this.pictures.get(file.digest);
-    if (known) return known;
-    const picture = this.bytes(file).then((bytes) => new Blob([bytes], { type: file.type }));
+    const picture =
+      pictures.get(`${this.conversation} ${file.digest}`)?.picture ??
+      this.bytes(file).then((bytes) => new Blob([bytes], { type: file.type }));
     this.keep(file, picture);
     return picture;
   }
 
   keep({ digest }: FileInfo, picture: Promise<Blob>): void {
-    if (this.keptBytes > MOST_KEPT_BYTES) {
-      this.pictures.clear();
-      this.keptBytes = 0;
-    }
-    this.pictures.set(digest, picture);
+    const key = `${this.conversation} ${digest}`;
+    const kept = { picture, bytes: 0 };
+    pictures.delete(key);
+    pictures.set(key, kept);
     picture.then(
-      ({ size }) => (this.keptBytes += size),
-      () => this.pictures.delete(digest),
+      ({ size }) => {
+        kept.bytes = size;
+        makeRoom();
+      },
+      () => pictures.delete(key),
     );
   }
 }

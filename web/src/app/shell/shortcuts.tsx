@@ -24,9 +24,9 @@ function isTyping(target: Element): boolean {
   const runsOn =
     typing &&
     (target === typing.editor || target === document.body) &&
-    Date.now() - typing.timeMs < TYPING_PAUSE_MS;
+    performance.now() - typing.timeMs < TYPING_PAUSE_MS;
   const editor = runsOn ? typing?.editor : target.closest("[contenteditable=true]");
-  typing = editor ? { editor, timeMs: Date.now() } : undefined;
+  typing = editor ? { editor, timeMs: performance.now() } : undefined;
   return typing !== undefined;
 }
 

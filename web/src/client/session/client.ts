@@ -68,6 +68,7 @@ export class Client {
       received: (message) => this.announcer.during(() => this.receive(message)),
       stateChanged: () => this.announcer.tell(this.stateChanges),
       isLoading: () => [...this.conversations.values()].some((it) => it.awaitsSnapshot),
+      isAnswered: () => this.subscriptions.areAnswered,
     });
   }
 

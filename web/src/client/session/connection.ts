@@ -1,19 +1,19 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as wire from "../generated/lattice/client_pb";
+import { Patience, SMALL_FRAME_BYTES } from "./patience";
 import { Watchdog } from "./watchdog";
 
 const PROTOCOL = 1;
 const WELCOME_TIMEOUT_MS = 4000;
-const MAX_PATIENCE = 1 << 14;
 const MAX_DIAL_PATIENCE = 8;
-/** Patience lasts until no socket has been given up, and no large frame has come, for this long. */
-const CALM_MS = 20_000;
-/** On a slow link, a larger frame takes longer than a node's promises allow for. */
-const SMALL_FRAME_BYTES = 4 << 10;
 const SMALL_FRAME_MESSAGES = 32;
 const SLOWEST_BYTES_PER_MS = 1;
 const FIRST_RETRY_MS = 250;
 const MAX_RETRY_MS = 4000;
+/** A socket that is dropped sooner after its welcome has not shown that the way to the node works. */
+const STABLE_MS = 1000;
+/** So many of those in a row may just be nodes that are restarting. */
+const EXCUSED_DROPS = 2;
 const LONG_IDLE_MS = 50_000;
 const SHORTEST_SPREAD_MS = 500;
 const LEAST_QUEUE_MS = 4000;
@@ -61,6 +61,8 @@ export interface ConnectionListener {
   stateChanged(): void;
   /** Whether a snapshot is on its way. */
   isLoading(): boolean;
+  /** Whether every Open has been answered. */
+  isAnswered(): boolean;
 }
 
 /**
@@ -90,7 +92,7 @@ export class Connection {
   private readonly watchdog = new Watchdog(
     () => this.doubt(),
     () => this.standby?.open === true,
-    () => this.patience,
+    () => this.patience.factor,
   );
   /** When the user last typed, or was shown a change. */
   private activeAt = performance.now();
@@ -102,12 +104,10 @@ export class Connection {
   private failures = 0;
   private silenceMs = WELCOME_TIMEOUT_MS;
   private promisedMs = 0;
-  /**
-   * A browser cannot see a frame arriving, so a large one looks like silence, and starts again on
-   * the next socket. This doubles with each open socket that is given up, until the frame fits.
-   */
-  private patience = 1;
-  private calmSince = 0;
+  private readonly patience = new Patience();
+  private welcomedAt = 0;
+  /** How many sockets in a row were dropped just after their welcome. */
+  private drops = 0;
   /** How many sockets in a row did not open in time. */
   private slowDials = 0;
   /** Until then a slow link may still be carrying large frames, and an answer waits behind them. */
@@ -202,7 +202,7 @@ export class Connection {
     const socket = this.endpoint.openSocket(url);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {
-      if (this.spare === socket && !this.moving) this.growPatience();
+      if (this.spare === socket && !this.moving) this.patience.grow();
       if (this.spare === socket) this.fail();
       if (this.socket === socket) this.greet();
       if (this.standby?.socket !== socket) return;
@@ -229,8 +229,8 @@ export class Connection {
   private greet(): void {
     this.open = true;
     this.slowDials = 0;
-    this.calmSince = performance.now();
-    if (this.patience > 1) this.awaitFrame();
+    this.patience.opened();
+    if (this.patience.factor > 1) this.awaitFrame();
     const { token, inboxNews } = this.endpoint;
     this.send({ case: "hello", value: { protocol: PROTOCOL, token, inboxNews } });
     this.listener.opened();
@@ -240,9 +240,7 @@ export class Connection {
     const { socket } = this;
     const { messages, nextMs, moveTo, standbyAt, nodes } = decode(data);
     if (!this.moving) this.takeSpare()?.close();
-    if (data.byteLength > SMALL_FRAME_BYTES || this.listener.isLoading())
-      this.calmSince = performance.now();
-    if (performance.now() - this.calmSince > CALM_MS) this.patience = 1;
+    this.patience.heard(data.byteLength, this.promisedMs, this.listener.isAnswered());
     this.watchdog.heard(nextMs);
     this.promisedMs = nextMs;
     for (const { kind } of messages) {
@@ -286,16 +284,12 @@ export class Connection {
   /** A crowded or late node promises little, and is not given up for being a little later still. */
   private awaitFrame(): void {
     const rounds = Math.floor(this.slowDials / this.nodes.length);
-    const patience = this.open ? this.patience : Math.min(2 ** rounds, MAX_DIAL_PATIENCE);
+    const patience = this.open ? this.patience.factor : Math.min(2 ** rounds, MAX_DIAL_PATIENCE);
     this.after(Math.max(this.silenceMs, 2 * this.promisedMs) * patience, () => {
-      if (this.open) this.growPatience();
+      if (this.open) this.patience.grow();
       else this.slowDials++;
       this.fail();
     });
-  }
-
-  private growPatience(): void {
-    this.patience = Math.min(MAX_PATIENCE, 2 * this.patience);
   }
 
   private doubt(): void {
@@ -328,6 +322,7 @@ export class Connection {
     this.learn(nodes);
     this.silenceMs = silenceMs;
     this.failures = 0;
+    this.welcomedAt = performance.now();
     this.state = "connected";
     for (const frame of this.heldBack.splice(0)) this.socket?.send(frame);
     this.listener.stateChanged();
@@ -362,10 +357,15 @@ export class Connection {
    */
   private fail(dropped = false): void {
     this.rotate(this.spare ? this.spareIndex : 1);
-    const rounds = Math.floor(++this.failures / this.nodes.length);
     if (this.state === "connected") {
+      this.drops = dropped && performance.now() - this.welcomedAt < STABLE_MS ? this.drops + 1 : 0;
       this.queueMs = dropped || this.spare ? LEAST_QUEUE_MS + this.idleMs() / IDLE_PER_PATIENCE : 0;
     }
+    const failedRounds = Math.floor(++this.failures / this.nodes.length);
+    const rounds = Math.max(
+      failedRounds,
+      this.state === "connected" ? this.drops - EXCUSED_DROPS : 0,
+    );
     const givingWay = dropped && rounds === 0 && this.state === "connected";
     const spreadMs = SHORTEST_SPREAD_MS + this.watchdog.crowdMs / 4;
     const turnMs = givingWay ? Math.floor((spreadMs * this.idleMs()) / LONG_IDLE_MS) : 0;

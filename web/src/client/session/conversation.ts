@@ -79,7 +79,7 @@ export class Conversation {
   private place: Place | undefined;
   /** A page asks on every frame, and reading a long backlog takes many. */
   private earlier = { key: "", text: "" };
-  private cursorSentMs = 0;
+  private cursorSentAt = -Infinity;
   private cursorTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -216,7 +216,7 @@ export class Conversation {
   moveCursor(place: Place | undefined, byEdit = false): void {
     if (samePlace(place, this.place)) return;
     this.place = place;
-    if (!byEdit) this.scheduleCursor(this.cursorSentMs + CURSOR_GAP_MS - Date.now());
+    if (!byEdit) this.scheduleCursor(this.cursorSentAt + CURSOR_GAP_MS - performance.now());
   }
 
   /** Raises the account's read mark. It may be lost, as any cursor may. `InboxNews.read` confirms it. */
@@ -547,7 +547,7 @@ export class Conversation {
       read: BigInt(read),
     };
     this.parts.send({ case: "cursors", value: { conversation: this.id, cursors: [cursor] } });
-    this.cursorSentMs = Date.now();
+    this.cursorSentAt = performance.now();
     this.scheduleCursor(CURSOR_REPEAT_MS);
   }
 }

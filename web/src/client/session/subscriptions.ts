@@ -16,25 +16,33 @@ export type AboutConversation = Exclude<
  */
 export class Subscriptions {
   private readonly current = new Set<string>();
+  private readonly unanswered = new Set<string>();
   /** How many fences each conversation has on their way. */
   private readonly fences = new Map<string, number>();
 
   constructor(private readonly send: (message: Outgoing) => void) {}
 
+  get areAnswered(): boolean {
+    return this.unanswered.size === 0;
+  }
+
   /** A new socket starts with none. */
   reset(): void {
     this.current.clear();
+    this.unanswered.clear();
     this.fences.clear();
   }
 
   open(request: OpenRequest): void {
     this.close(request.conversation);
     this.current.add(request.conversation);
+    this.unanswered.add(request.conversation);
     this.send({ case: "open", value: request });
   }
 
   close(id: string): void {
     if (!this.current.delete(id)) return;
+    this.unanswered.delete(id);
     this.fences.set(id, (this.fences.get(id) ?? 0) + 1);
     this.send({ case: "close", value: id });
     this.send({ case: "open", value: { conversation: FENCE + id } });
@@ -51,6 +59,7 @@ export class Subscriptions {
       return false;
     }
     if (this.fences.has(name)) return false;
+    if (message.case !== "status") this.unanswered.delete(name);
     return message.case === "closed" ? this.current.delete(name) : this.current.has(name);
   }
 }

@@ -197,6 +197,8 @@ final class NodeConnection {
       redial.lost(now - activeAt);
     } else if (stable) {
       redial.reset();
+    } else if (isWelcomed()) {
+      redial.dropped();
     }
     Attempt next = spare;
     spare = null;

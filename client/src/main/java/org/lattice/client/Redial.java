@@ -21,6 +21,9 @@ final class Redial {
   private static final long FIRST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_DELAY_DOUBLINGS = 6;
 
+  /** So many may just be nodes that are restarting. */
+  private static final int EXCUSED_DROPS = 3;
+
   /** A paused node accepts connections but never answers, so only a time limit reveals it. */
   private static final long FIRST_HANDSHAKE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -36,6 +39,7 @@ final class Redial {
   private int index;
   private int failures;
   private int timeouts;
+  private int drops;
   private long queueNanos;
   private boolean starting;
 
@@ -108,10 +112,16 @@ final class Redial {
     timeouts++;
   }
 
+  /** A node welcomed it, and the socket ended at once. More nodes are then no reason to hurry. */
+  void dropped() {
+    drops++;
+  }
+
   /** Forgets past failures. */
   void reset() {
     failures = 0;
     timeouts = 0;
+    drops = 0;
     queueNanos = 0;
   }
 
@@ -119,7 +129,7 @@ final class Redial {
   long failed(RandomGenerator random) {
     starting = false;
     index = (index + 1) % nodes.size();
-    int round = failures++ / nodes.size();
+    int round = Math.max(failures++ / nodes.size(), drops - EXCUSED_DROPS);
     if (round == 0) {
       return 0;
     }

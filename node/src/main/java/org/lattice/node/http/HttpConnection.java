@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountConflictException;
@@ -62,6 +64,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   /** Closing while a client still sends would reset the connection, and lose it the answer. */
   private static final long REFUSED_INPUT_NANOS = SECONDS.toNanos(10);
 
+  /**
+   * A steady but slow reader seems to take nothing until it has emptied much of its kernel's
+   * buffer, which is up to 400 kB.
+   */
+  private static final int DOWNLOAD_UNACKNOWLEDGED_MILLIS = 600_000;
+
   private static final DateTimeFormatter DATE =
       DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.ENGLISH)
           .withZone(ZoneOffset.UTC);
@@ -85,6 +93,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private boolean lastRequest;
   private boolean headOnly;
   private boolean upgraded;
+  private boolean downloading;
   private volatile boolean operator;
   private volatile boolean inputEnded;
 
@@ -220,6 +229,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     }
     answering = true;
     lastRequest = !HttpUtil.isKeepAlive(message);
+    setDownloading(false);
     headOnly = message.method().equals(HttpMethod.HEAD);
     operator = false;
     traffic.places.ask(channel);
@@ -422,6 +432,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
   private SocketStream startBody(HttpRequest request, Response response, Loop writer) {
     var message = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(response.status));
     setHeaders(request, response, message);
+    setDownloading(
+        !"text/event-stream".contentEquals(Objects.toString(HttpUtil.getMimeType(message))));
     stream = new SocketStream(writer, channel, memory, this::awaitRequest);
     if (HttpUtil.isContentLengthSet(message) || HttpUtil.isTransferEncodingChunked(message)) {
       var _ = channel.writeAndFlush(message, channel.voidPromise());
@@ -430,6 +442,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest>
     }
     memory.onShed(writer, stream::shed);
     return stream;
+  }
+
+  /** It lasts until the next request, since the body's end waits in our kernel. */
+  private void setDownloading(boolean now) {
+    if (now != downloading) {
+      downloading = now;
+      int millis = now ? DOWNLOAD_UNACKNOWLEDGED_MILLIS : HttpServer.UNACKNOWLEDGED_MILLIS;
+      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, millis);
+    }
   }
 
   private void sent(Future<?> write) {

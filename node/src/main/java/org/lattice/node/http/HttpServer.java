@@ -32,7 +32,7 @@ public final class HttpServer {
   public static final int MAX_BODY_BYTES = 4 << 20;
 
   /** A client that takes no bytes for this long, heartbeats included, is gone. */
-  private static final int UNACKNOWLEDGED_MILLIS = 60_000;
+  static final int UNACKNOWLEDGED_MILLIS = 60_000;
 
   /** Otherwise the kernel takes megabytes for each client that does not read, outside any share. */
   private static final long KERNEL_UNSENT_BYTES = 64 << 10;
