@@ -25,6 +25,7 @@ import org.lattice.load.plan.Share;
 import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.HistoryRecorder;
 import org.lattice.load.support.Parallel;
+import org.lattice.platform.meter.Sampling;
 
 /**
  * One worker's check of a finished run. For a few buckets of conversations at a time, it downloads
@@ -48,6 +49,7 @@ public final class Audit {
       long originWallMillis,
       double copiesRead,
       boolean converged,
+      Sampling sampling,
       List<ObservationLog> logs) {}
 
   private final Subject subject;

@@ -16,6 +16,8 @@ final class ConversationAudit {
   private final History history;
   private final Findings findings;
   private final Sampler sampler;
+  private final Tracer tracer;
+  private final Deliveries deliveries;
   private final SubmissionCheck submissions;
   private final Int2ObjectMap<ViewCheck> views = new Int2ObjectOpenHashMap<>();
 
@@ -31,7 +33,9 @@ final class ConversationAudit {
     this.subject = subject;
     this.history = history;
     this.findings = findings;
-    sampler = new Sampler(subject, history, outages, deliveries);
+    this.deliveries = deliveries;
+    tracer = new Tracer(subject.plan(), history);
+    sampler = new Sampler(subject, history, outages, deliveries, tracer);
     submissions = new SubmissionCheck(history, findings, outages);
   }
 
@@ -41,16 +45,21 @@ final class ConversationAudit {
       case SNAPSHOT -> view(seen).snapshot(seen);
       case RESUMED, UPDATE -> view(seen).step(seen);
       case FINAL -> view(seen).finalDocument(seen);
-      case SENT -> submissions.sent(seen);
-      case SAVED ->
-          submissions.saved(
-              seen, seen.client() < 0 ? history.plan().host() : client(seen).domain());
+      case SENT -> {
+        submissions.sent(seen);
+        tracer.sent(seen);
+      }
+      case SAVED -> {
+        submissions.saved(seen, seen.client() < 0 ? history.plan().host() : client(seen).domain());
+        tracer.saved(seen);
+      }
     }
   }
 
   void end() {
     views.values().forEach(ViewCheck::end);
     submissions.end(authors::contains);
+    deliveries.traced().addAll(tracer.seen());
   }
 
   private void open(Observation seen) {

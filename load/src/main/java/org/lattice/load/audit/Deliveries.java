@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.measure.AuditedWaits;
 import org.lattice.load.measure.Latencies;
+import org.lattice.load.measure.TracedDelta;
 import org.lattice.load.measure.WorkerResult.Delivered;
 import org.lattice.load.progress.Timeline;
 
@@ -18,6 +19,7 @@ public final class Deliveries {
   private final @Nullable Latencies[] cells;
   private final @Nullable Latencies[] seconds;
   private final List<AuditedWaits> phases;
+  private final List<TracedDelta> traced = new ArrayList<>();
 
   Deliveries(Timeline timeline, int groups) {
     this.timeline = timeline;
@@ -46,6 +48,10 @@ public final class Deliveries {
     return phases.get(timeline.phaseAt(micros));
   }
 
+  public List<TracedDelta> traced() {
+    return traced;
+  }
+
   public List<AuditedWaits> byPhase() {
     return phases;
   }
@@ -70,6 +76,7 @@ public final class Deliveries {
   }
 
   void add(Deliveries other) {
+    traced.addAll(other.traced);
     for (int phase = 0; phase < phases.size(); phase++) {
       phases.get(phase).add(other.phases.get(phase));
     }

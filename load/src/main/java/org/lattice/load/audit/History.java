@@ -25,10 +25,11 @@ import org.lattice.load.audit.Servers.Copy;
 import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.plan.Naming;
+import org.lattice.platform.meter.Sampling;
 
 /**
  * A conversation's final history, against which all else is checked. It is replayed as it arrives,
- * and only some 50 bytes a version are kept.
+ * and only some 60 bytes a version are kept.
  */
 final class History implements Download.Reader {
   private record Writer(String author, IntArrayList versions) {}
@@ -44,6 +45,7 @@ final class History implements Download.Reader {
   private final LongArrayList hashes = new LongArrayList();
   private final LongArrayList fingerprintSums = LongArrayList.of(0);
   private final LongArrayList digests = LongArrayList.of(0);
+  private final LongArrayList ids = LongArrayList.of(0);
   private final LongArrayList wallMillis = LongArrayList.of(0);
   private final IntArrayList actionCounts = IntArrayList.of(0);
   private final List<String> authors = new ArrayList<>(List.of(""));
@@ -111,6 +113,7 @@ final class History implements Download.Reader {
         fingerprintSums.topLong()
             + Observation.fingerprint(version, delta.writer().id(), delta.number()));
     digests.add(shorten(delta.digest()));
+    ids.add(Sampling.id(delta.writer().id(), delta.number()));
     wallMillis.add(entry.timeMillis());
     actionCounts.add(Actions.countIn(delta));
     authors.add(writer.author());
@@ -200,6 +203,11 @@ final class History implements Download.Reader {
 
   long digestAt(int version) {
     return digests.getLong(version);
+  }
+
+  /** See {@link Sampling#id}. */
+  long idAt(int version) {
+    return ids.getLong(version);
   }
 
   String authorAt(int version) {

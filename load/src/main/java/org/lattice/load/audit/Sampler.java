@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.lattice.load.plan.Action;
 import org.lattice.load.plan.Actions;
@@ -33,6 +34,7 @@ final class Sampler {
   private final History history;
   private final Outages outages;
   private final Deliveries deliveries;
+  private final Tracer tracer;
 
   /** For each version, how many typists' actions the history holds up to it. */
   private final IntArrayList actionsUpTo = IntArrayList.of(0);
@@ -43,12 +45,18 @@ final class Sampler {
   private final IntArrayList domains = new IntArrayList();
   private final IntArrayList authors = new IntArrayList();
 
-  Sampler(Audit.Subject subject, History history, Outages outages, Deliveries deliveries) {
+  Sampler(
+      Audit.Subject subject,
+      History history,
+      Outages outages,
+      Deliveries deliveries,
+      Tracer tracer) {
     this.subject = subject;
     this.plan = subject.plan();
     this.history = history;
     this.outages = outages;
     this.deliveries = deliveries;
+    this.tracer = tracer;
     Map<String, Typist> typists = new HashMap<>();
     for (ClientPlan client : plan.clientsOf(history.plan())) {
       if (plan.groupOf(client).typing().types()) {
@@ -63,6 +71,12 @@ final class Sampler {
         if (typist != null && !typist.schedule().isEmpty()) {
           takeNext(typist);
         }
+      }
+      int first = actionsUpTo.topInt();
+      long id = history.idAt(version);
+      if (typist != null && rows.size() > first && subject.sampling().follows(id)) {
+        tracer.follow(
+            version, id, typist.client(), List.copyOf(scheduledMicros.subList(first, rows.size())));
       }
       actionsUpTo.add(rows.size());
     }
@@ -113,6 +127,7 @@ final class Sampler {
 
   /** The viewer's document went from one version to a later one. */
   void shown(Viewer viewer, int fromVersion, int toVersion, long micros) {
+    tracer.shown(viewer, fromVersion, toVersion, micros);
     if (fromVersion < viewer.current() && viewer.current() <= toVersion) {
       deliveries.at(viewer.sinceMicros()).openCurrent().record(micros - viewer.sinceMicros());
     }

@@ -31,7 +31,7 @@ final class Cores {
     others.forEach(other -> other.process().pinTo(cores.subList(taken, cores.size())));
   }
 
-  private static List<Integer> allowed() throws IOException {
+  static List<Integer> allowed() throws IOException {
     var cores = new ArrayList<Integer>();
     for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
       if (line.startsWith(ALLOWED)) {

@@ -27,7 +27,7 @@ import org.lattice.network.config.ConfigException;
  * @param out a folder for results and logs
  */
 public record Machine(RunFolder run, String host, Path work, Path out, MachineOptions options) {
-  private static final Duration CLOCK_EVERY = Duration.ofSeconds(1);
+  private static final Duration CLOCK_EVERY = Duration.ofMillis(200);
 
   public void play(Consumer<String> log) throws IOException, InterruptedException {
     if (!run.inventory().machines().contains(host)) {
@@ -64,7 +64,7 @@ public record Machine(RunFolder run, String host, Path work, Path out, MachineOp
       throws IOException, InterruptedException {
     var timeline = new Timeline(run.scenario().phases().size());
     var script = new Script(run.scenario(), progress, timeline, log);
-    var supervisor = new Supervisor(this, processes, pages, progress, log);
+    var supervisor = new Supervisor(this, processes, pages, progress, timeline, log);
     Thread watchdog = Thread.startVirtualThread(supervisor::watch);
     try {
       script.play(supervisor);

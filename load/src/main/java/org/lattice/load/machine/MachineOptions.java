@@ -56,6 +56,14 @@ public final class MachineOptions {
           "Also run N pairs of Chromium pages here, and time each key until the other page draws it.")
   int pages;
 
+  @Option(
+      names = "--trace-one-in",
+      paramLabel = "N",
+      description =
+          "Follow one delta in N through every process, or none for 0. Give every machine the same."
+              + " Default: about 40,000 in the run.")
+  @Nullable Integer traceOneIn;
+
   public boolean profiles() {
     return profile != null;
   }

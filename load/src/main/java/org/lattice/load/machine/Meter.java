@@ -2,9 +2,13 @@ package org.lattice.load.machine;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -13,16 +17,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import org.lattice.load.measure.ClockError;
 import org.lattice.load.measure.MachineResult.PhaseUse;
 import org.lattice.load.measure.MachineResult.ProcessUse;
 import org.lattice.load.measure.MachineResult.Role;
 import org.lattice.load.measure.NodeMetrics;
 import org.lattice.load.measure.RelayUse;
+import org.lattice.load.measure.Tick;
+import org.lattice.load.measure.Tick.Owner;
+import org.lattice.load.progress.RunClock;
+import org.lattice.load.progress.Timeline;
 
 /** What a machine's processes use in each phase. */
 final class Meter {
   private static final long ANSWER_PATIENCE_MILLIS = 100;
+
+  private static final long TICK_MICROS = 1_000_000;
+
+  /** Where there are thousands of threads to read, ticks are longer. */
+  private static final int TICK_PER_READING = 50;
 
   private record Answer(Role role, Optional<NodeMetrics> metrics) {}
 
@@ -32,9 +48,67 @@ final class Meter {
 
   private final Processes processes;
   private final List<Mark> marks = new ArrayList<>();
+  private final CountDownLatch stopped = new CountDownLatch(1);
+  private final FutureTask<List<Tick>> ticking = new FutureTask<>(this::tick);
+  private final RunClock clock;
+  private final Timeline timeline;
+  private ClockError clockError = ClockError.NONE;
 
-  Meter(Processes processes) {
+  Meter(Processes processes, RunClock clock, Timeline timeline) {
     this.processes = processes;
+    this.clock = clock;
+    this.timeline = timeline;
+  }
+
+  /** Just before the warm-up. */
+  void start() {
+    Thread.ofPlatform().daemon().name("meter").start(ticking);
+  }
+
+  /** As the last phase ends. */
+  void stop() {
+    clockError = clock.error();
+    stopped.countDown();
+  }
+
+  List<Tick> ticks() {
+    return Futures.getUnchecked(ticking);
+  }
+
+  ClockError clockError() {
+    return clockError;
+  }
+
+  private List<Tick> tick() throws IOException, InterruptedException {
+    var ticks = new ArrayList<Tick>();
+    var gauge = new Gauge(Path.of("/proc"), Cores.allowed(), clock.micros(), running());
+    ThreadMXBean own = ManagementFactory.getThreadMXBean();
+    long pauseMicros = TICK_MICROS;
+    for (boolean last = false; !last; ) {
+      last = stopped.await(pauseMicros, MICROSECONDS);
+      long usedNanos = own.getCurrentThreadCpuTime();
+      ticks.add(gauge.tick(clock.micros(), running()));
+      long tookMicros = (own.getCurrentThreadCpuTime() - usedNanos) / 1000;
+      pauseMicros = Math.max(TICK_MICROS, TICK_PER_READING * tookMicros);
+    }
+    return ticks;
+  }
+
+  /** By process id. */
+  private Map<Long, Owner> running() {
+    var owners = new HashMap<Child, Owner>();
+    processes.nodes.forEach(node -> owners.put(node.child(), Owner.NODES));
+    processes.standIns.forEach(each -> owners.put(each.child(), Owner.STAND_INS));
+    processes.shards.forEach(shard -> owners.put(shard.child(), Owner.RELAY));
+    processes.workers.forEach(worker -> owners.put(worker, Owner.LOAD));
+    var running = new HashMap<>(Map.of(ProcessHandle.current().pid(), Owner.SUPERVISOR));
+    owners.forEach(
+        (child, owner) -> {
+          if (child.process().isRunning()) {
+            running.put(child.process().pid(), owner);
+          }
+        });
+    return running;
   }
 
   /** Called at each boundary between phases. */
@@ -99,7 +173,12 @@ final class Meter {
           IntStream.range(1, marks.size())
               .mapToObj(i -> use(child, marks.get(i - 1), marks.get(i), pauses))
               .toList();
-      uses.add(new ProcessUse(child.name(), child.process().peakRssBytes(), phases));
+      uses.add(
+          new ProcessUse(
+              child.name(),
+              child.process().peakRssBytes(),
+              phases,
+              Marks.collect(work, child.name(), clock, timeline)));
     }
     return uses;
   }

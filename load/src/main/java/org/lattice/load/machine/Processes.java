@@ -1,5 +1,6 @@
 package org.lattice.load.machine;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -28,6 +29,8 @@ import org.lattice.node.launch.Deployment;
 import org.lattice.node.launch.JvmOptions;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.node.launch.ManagedProcess;
+import org.lattice.platform.local.TraceFile;
+import org.lattice.platform.meter.Sampling;
 import org.lattice.relay.RelayConfig;
 import org.lattice.relay.RelayControl;
 
@@ -190,8 +193,11 @@ final class Processes {
   }
 
   private List<String> flags(String name, List<String> given) {
-    return Stream.concat(
+    Integer oneIn = machine.options().traceOneIn;
+    Sampling sampling = oneIn == null ? Marks.samplingFor(run.scenario()) : new Sampling(oneIn);
+    return Streams.concat(
             Pauses.jvmFlags(machine.work(), name).stream(),
+            TraceFile.jvmFlags(machine.work(), name, sampling).stream(),
             given.stream().map(flag -> flag.replace("{name}", name)))
         .toList();
   }

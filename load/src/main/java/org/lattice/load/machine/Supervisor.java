@@ -17,6 +17,7 @@ import org.lattice.load.measure.ResultFile;
 import org.lattice.load.pages.Pages;
 import org.lattice.load.progress.Part;
 import org.lattice.load.progress.Progress;
+import org.lattice.load.progress.Timeline;
 import org.lattice.load.recording.JsonLines;
 import org.lattice.load.scenario.Fault;
 import org.lattice.load.scenario.Scenario;
@@ -39,7 +40,12 @@ final class Supervisor implements Part {
   private volatile boolean measuring;
 
   Supervisor(
-      Machine machine, Processes processes, Pages pages, Progress progress, Consumer<String> log) {
+      Machine machine,
+      Processes processes,
+      Pages pages,
+      Progress progress,
+      Timeline timeline,
+      Consumer<String> log) {
     this.progress = progress;
     this.log = log;
     this.machine = machine;
@@ -47,7 +53,7 @@ final class Supervisor implements Part {
     this.pages = pages;
     scenario = machine.run().scenario();
     faults = new Faults(machine.run(), processes, progress.clock());
-    meter = new Meter(processes);
+    meter = new Meter(processes, progress.clock(), timeline);
   }
 
   @Override
@@ -60,8 +66,10 @@ final class Supervisor implements Part {
         Parallel.forEach(processes.shards, shard -> shard.impair(scenario));
         processes.delays.forEach(SiblingDelay::impair);
         Parallel.forEach(profiled(), child -> child.startProfile(machine.out()));
+        meter.start();
       }
       case HEAL -> {
+        meter.stop();
         faults.healAll();
         Parallel.forEach(profiled(), Child::stopProfile);
       }
@@ -165,8 +173,12 @@ final class Supervisor implements Part {
         part,
         new MachineResult(
             machine.run().id(),
+            machine.host(),
+            Cores.allowed().size(),
             machine.options().nodeCores,
             meter.uses(machine.work()),
+            meter.ticks(),
+            meter.clockError(),
             meter.relayUse(),
             pages.drawn(),
             faults.applied(),

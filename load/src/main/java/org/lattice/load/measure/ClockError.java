@@ -3,7 +3,7 @@ package org.lattice.load.measure;
 /**
  * How well a part knew the run's clock.
  *
- * @param uncertaintyMs the most that its recent exchanges with the board allow it to have been off
+ * @param uncertaintyMs the most that its exchanges with the board allow it to have been off
  * @param driftMs how far the part's own clock moved against the run's; this is corrected
  * @param wallOffsetMs how far its wall clock stood from the board's; no figure depends on this
  */

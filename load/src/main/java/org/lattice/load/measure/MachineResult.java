@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that a machine's supervisor leaves.
  *
+ * @param cores how many the run could use here
  * @param nodeCores how many cores each node was pinned to; 0 if it was not
  * @param relay for each phase, what this machine's relay shards carried
  * @param drawn for each phase, from a key in one of this machine's pages until another showed it
@@ -14,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record MachineResult(
     String run,
+    String host,
+    int cores,
     int nodeCores,
     List<ProcessUse> processes,
+    List<Tick> ticks,
+    ClockError clock,
     List<RelayUse> relay,
     List<Latencies> drawn,
     List<AppliedFault> faults,
@@ -36,7 +41,8 @@ public record MachineResult(
     }
   }
 
-  public record ProcessUse(String name, long peakRssBytes, List<PhaseUse> phases) {}
+  public record ProcessUse(
+      String name, long peakRssBytes, List<PhaseUse> phases, ProcessTrace trace) {}
 
   /**
    * What a process used in one phase.

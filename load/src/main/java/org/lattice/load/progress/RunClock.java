@@ -1,25 +1,22 @@
 package org.lattice.load.progress;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.load.measure.ClockError;
 
-/**
- * The board's clock, as read on this machine. The offset comes from the quickest recent exchange
- * with the board, so it is off by at most half that round trip, and it follows drift.
- */
+/** The board's clock, as read on this machine: in the middle of what {@link Offsets} allows. */
 public final class RunClock {
-  private static final int WINDOW = 16;
-
-  private record Reading(long roundTripMicros, long offsetMicros, long wallOffsetMillis) {}
-
   private final LongSupplier nanos;
-  private final ArrayDeque<Reading> readings = new ArrayDeque<>();
+
+  /** The offset that was in use from each time on this machine's clock. */
+  private final NavigableMap<Long, Long> past = new TreeMap<>();
+
+  private @Nullable Offsets offsets;
   private volatile long offsetMicros;
-  private long quickestMicros = Long.MAX_VALUE;
   private long firstOffsetMicros;
   private ClockError error = ClockError.NONE;
 
@@ -29,6 +26,12 @@ public final class RunClock {
 
   public long micros() {
     return localMicros() + offsetMicros;
+  }
+
+  /** The run's clock at an earlier {@link System#nanoTime} of any process on this machine. */
+  public synchronized long microsAt(long machineNanos) {
+    Map.Entry<Long, Long> then = past.floorEntry(machineNanos / 1000);
+    return machineNanos / 1000 + (then == null ? offsetMicros : then.getValue());
   }
 
   public void sleepUntil(long micros) throws InterruptedException {
@@ -53,28 +56,20 @@ public final class RunClock {
   }
 
   synchronized void adjust(Note.Time reply) {
-    long roundTrip = localMicros() - reply.partMicros();
-    if (readings.size() == WINDOW) {
-      readings.removeFirst();
+    long now = localMicros();
+    Offsets.Bounds fresh = Offsets.of(reply.partMicros(), reply.runMicros(), now);
+    long used = offsets == null ? fresh.middle() : offsetMicros;
+    if (offsets == null || !offsets.add(fresh)) {
+      offsets = new Offsets(fresh);
     }
-    readings.add(
-        new Reading(
-            roundTrip,
-            reply.runMicros() - (reply.partMicros() + roundTrip / 2),
-            reply.wallMillis() - (System.currentTimeMillis() - roundTrip / 2000)));
-    Reading best = Collections.min(readings, Comparator.comparingLong(Reading::roundTripMicros));
-    // A busy machine makes every exchange slow, which is no reason to doubt a quicker, older one.
-    if (best.roundTripMicros() / 2 <= quickestMicros
-        || Math.abs(best.offsetMicros() - offsetMicros) > best.roundTripMicros() / 2) {
-      offsetMicros = best.offsetMicros();
-      quickestMicros = Math.min(quickestMicros, best.roundTripMicros());
-    }
+    offsetMicros = offsets.known().middle();
+    past.put(now, offsetMicros);
+    long wallAtBoardMillis = System.currentTimeMillis() - (micros() - reply.runMicros()) / 1000;
     error =
         error.worst(
             new ClockError(
-                (best.roundTripMicros() / 2 + Math.abs(best.offsetMicros() - offsetMicros))
-                    / 1000.0,
+                Math.round(offsets.known().farthestFrom(used)) / 1000.0,
                 Math.abs(offsetMicros - firstOffsetMicros) / 1000.0,
-                (double) Math.abs(best.wallOffsetMillis())));
+                (double) Math.abs(reply.wallMillis() - wallAtBoardMillis)));
   }
 }

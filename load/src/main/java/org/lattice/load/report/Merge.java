@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.measure.Activity;
 import org.lattice.load.measure.AuditedWaits;
@@ -44,8 +45,11 @@ public final class Merge {
   private final List<WorkerResult> workers;
   private final List<MachineResult> machines;
   private final Timeline timeline;
+  private final ClockError clock;
+  private final Explainer explainer;
 
-  private Merge(RunFolder run, List<WorkerResult> workers, List<MachineResult> machines) {
+  private Merge(RunFolder run, List<WorkerResult> workers, List<MachineResult> machines)
+      throws IOException {
     scenario = run.scenario();
     overrides = run.manifest().overrides();
     relays = run.inventory().relays();
@@ -55,6 +59,12 @@ public final class Merge {
     for (int phase = 0; phase <= timeline.phases(); phase++) {
       timeline.setBegin(phase, workers.getFirst().beginMicros().get(phase));
     }
+    clock =
+        Stream.concat(
+                workers.stream().map(WorkerResult::clock),
+                machines.stream().map(MachineResult::clock))
+            .reduce(ClockError.NONE, ClockError::worst);
+    explainer = new Explainer(run, timeline, workers, machines, clock);
   }
 
   /** Finds each part's result at any depth in the folders. */
@@ -124,7 +134,7 @@ public final class Merge {
             .orElse(0),
         cpuSeconds == 0 ? 0 : round(actions / cpuSeconds),
         disconnects,
-        workers.stream().map(WorkerResult::clock).reduce(ClockError.NONE, ClockError::worst),
+        clock,
         Times.of(firstOpens),
         all.getFirst(),
         measured,
@@ -244,7 +254,8 @@ public final class Merge {
         Times.of(drawn),
         groups,
         cpuByRole,
-        processes);
+        processes,
+        explainer.explain(index));
   }
 
   private List<Report.Use> processes(int phase) {
@@ -293,7 +304,7 @@ public final class Merge {
     return seconds;
   }
 
-  private static double round(double value) {
+  static double round(double value) {
     return Math.round(value * 100) / 100.0;
   }
 }

@@ -61,7 +61,8 @@ public record Report(
       Times drawn,
       List<Groups> groups,
       @JsonProperty("cpu_s_by_role") Map<Role, Double> cpuSByRole,
-      List<Use> processes) {}
+      List<Use> processes,
+      Explanation time) {}
 
   public record Groups(String typists, String viewers, Times delivered) {}
 

@@ -27,6 +27,7 @@ public final class Table {
   public static String of(Report report) {
     var table = new Table();
     report.phases().forEach(table::phase);
+    table.text.append(Markdown.of(report));
     table.summary(report);
     return table.text.toString();
   }

@@ -1,16 +1,20 @@
 package org.lattice.load.worker;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import org.lattice.load.measure.CaughtUp;
 import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.progress.Timeline;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
 
@@ -31,6 +35,7 @@ final class Convergence implements AutoCloseable {
   private final WorkerContext context;
   private final Map<Integer, List<Target>> targets = new HashMap<>();
   private final List<Thread> watchers = new ArrayList<>();
+  private final Map<Integer, Long> doneMicros = new ConcurrentHashMap<>();
   private final AtomicLong left = new AtomicLong();
   private final Semaphore connecting = new Semaphore(CONNECTING_AT_ONCE);
   private volatile String lastLag = "";
@@ -71,6 +76,15 @@ final class Convergence implements AutoCloseable {
     return left.get();
   }
 
+  /** After {@link #watchAnyNode}. One that still lags has {@link Timeline#UNKNOWN} as its time. */
+  Map<Integer, CaughtUp> byDomain() {
+    return Map.copyOf(
+        Maps.transformEntries(
+            targets,
+            (domain, wanted) ->
+                new CaughtUp(doneMicros.getOrDefault(domain, Timeline.UNKNOWN), wanted.size())));
+  }
+
   String lastLag() {
     return lastLag;
   }
@@ -106,6 +120,9 @@ final class Convergence implements AutoCloseable {
       }
       batch.forEach(_ -> queue.remove());
       queue.addAll(lagging);
+      if (queue.isEmpty()) {
+        doneMicros.put(domain, context.clock().micros());
+      }
       left.addAndGet(lagging.size() - batch.size());
       if (2 * lagging.size() < batch.size()) {
         size = Math.min(4 * size, Admin.MAX_BATCH);

@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lattice.load.audit.Audit;
+import org.lattice.load.measure.CaughtUp;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.support.Parallel;
 import org.lattice.node.admin.Admin;
@@ -28,6 +29,8 @@ final class Settling {
 
   /** By conversation: the versions saved here that have not been seen on every member yet. */
   private final Int2LongMap unconfirmed = new Int2LongOpenHashMap();
+
+  private Map<Integer, CaughtUp> caughtUpDomains = Map.of();
 
   Settling(WorkerContext context, List<ClientThread> threads) {
     this.context = context;
@@ -45,17 +48,25 @@ final class Settling {
 
   /** Whether all that was scheduled or filled before a time converged by the deadline. */
   boolean catchUp(long beforeMicros, long deadlineMicros) throws InterruptedException {
+    caughtUpDomains = Map.of();
     if (!saved(beforeMicros, deadlineMicros)) {
       return false;
     }
     try (Convergence convergence = expectSaved()) {
       convergence.watchAnyNode();
-      if (!await(convergence, deadlineMicros)) {
+      boolean inTime = await(convergence, deadlineMicros);
+      caughtUpDomains = convergence.byDomain();
+      if (!inTime) {
         return false;
       }
     }
     unconfirmed.clear();
     return true;
+  }
+
+  /** Those that the last {@link #catchUp} waited for. */
+  Map<Integer, CaughtUp> caughtUpDomains() {
+    return caughtUpDomains;
   }
 
   boolean saved(long beforeMicros, long deadlineMicros) throws InterruptedException {

@@ -12,6 +12,8 @@ import org.lattice.document.Delta;
 import org.lattice.load.measure.Latencies;
 import org.lattice.load.plan.Action;
 import org.lattice.load.plan.ConversationPlan;
+import org.lattice.platform.meter.Probe;
+import org.lattice.platform.meter.Sampling;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** A conversation that a client has open, and the client's actions there that are not yet saved. */
@@ -80,6 +82,11 @@ final class View implements ConversationListener {
       held.showCursorIn(conversation);
     }
     unanswered.add(new Unanswered(number, scheduledMicros));
+    thread
+        .loop
+        .meters()
+        .trace()
+        .mark(Probe.TYPED, Sampling.id(conversation.writer().id(), number), 0);
     if (number != lastDeltaNumber) {
       lastDeltaNumber = number;
       thread.activityAt(scheduledMicros).deltas().incrementAndGet();

@@ -22,6 +22,7 @@ import org.lattice.load.audit.Audit;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.fleet.Sharding;
 import org.lattice.load.measure.Activity;
+import org.lattice.load.measure.CaughtUp;
 import org.lattice.load.measure.ClockError;
 import org.lattice.load.measure.Latencies;
 import org.lattice.load.measure.ResultFile;
@@ -36,6 +37,7 @@ import org.lattice.load.recording.JsonLines;
 import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.support.Parallel;
+import org.lattice.platform.local.TraceFile;
 
 /** A worker's part in the script. */
 final class Worker implements Part {
@@ -49,6 +51,7 @@ final class Worker implements Part {
   private final Filling filling;
   private final Settling settling;
   private final Map<Integer, Double> caughtUpSeconds = new HashMap<>();
+  private final Map<Integer, Map<Integer, CaughtUp>> caughtUpDomains = new HashMap<>();
   private ClockError clockError = ClockError.NONE;
   private boolean converged;
 
@@ -137,6 +140,9 @@ final class Worker implements Part {
     if (phase.catchUp()
         && settling.catchUp(beginMicros, beginMicros + Math.round(phase.seconds() * 1e6))) {
       caughtUpSeconds.put(index, (context.clock().micros() - beginMicros) / 1e6);
+    }
+    if (phase.catchUp()) {
+      caughtUpDomains.put(index, settling.caughtUpDomains());
     }
     if (phase.fill() != null) {
       filling.fill(phase.name(), List.of(phase.fill()));
@@ -240,6 +246,7 @@ final class Worker implements Part {
             System.currentTimeMillis() - context.clock().micros() / 1000,
             context.run().manifest().overrides().copiesRead(),
             converged,
+            TraceFile.sampling(),
             Lists.transform(threads, l -> l.observations));
     var servers = new Inspection(context.federation(), converged);
     Path recordDir = job.recordDir();
@@ -287,9 +294,11 @@ final class Worker implements Part {
             IntStream.rangeClosed(0, timeline.phases()).mapToObj(timeline::beginMicros).toList(),
             phases,
             caughtUpSeconds,
+            caughtUpDomains,
             audit.deliveries().byGroups(),
             audit.deliveries().byPhase(),
             audit.deliveries().bySecond(),
+            audit.deliveries().traced(),
             firstOpens,
             audit.findings().verdicts(),
             converged,

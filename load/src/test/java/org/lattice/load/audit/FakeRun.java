@@ -21,6 +21,7 @@ import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.Plan;
 import org.lattice.load.plan.Share;
 import org.lattice.load.progress.Timeline;
+import org.lattice.platform.meter.Sampling;
 import org.lattice.protocol.proto.ClientProto.Change;
 import org.lattice.protocol.proto.ClientProto.Saved;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -138,7 +139,14 @@ final class FakeRun implements Servers {
       log.seal();
       return Audit.run(
           new Audit.Subject(
-              plan, timeline, new Share(0, 1), 0, copiesRead, converged, List.of(log)),
+              plan,
+              timeline,
+              new Share(0, 1),
+              0,
+              copiesRead,
+              converged,
+              new Sampling(1),
+              List.of(log)),
           this,
           null);
     }
