@@ -41,6 +41,8 @@ final class Indexer {
   private static final long COMMIT_NANOS = 60 * SECOND;
   private static final long LONGEST_RETRY_NANOS = 3600 * SECOND;
   private static final int CONVERSATIONS_PER_JOB = 4096;
+  private static final int FEW_TEXTS = 32;
+  private static final long FEW_TEXTS_GAP_NANOS = 30 * SECOND;
   private static final int WEIGHT_PER_JOB = 16 << 20;
 
   /** A job that gives way to live work takes about a tenth of a second. */
@@ -67,6 +69,7 @@ final class Indexer {
   private boolean uncommitted;
   private long commitNanos;
   private long openNanos;
+  private long fewWaitUntilNanos;
   private long retryNanos = SECOND;
 
   private interface Job<T> {
@@ -88,6 +91,7 @@ final class Indexer {
     this.indexed = loop.meters().counter("indexed_texts", "Conversations whose text was indexed.");
     this.failures = loop.meters().counter("index_failures", "How often the search index failed.");
     this.openNanos = loop.nanos();
+    this.fewWaitUntilNanos = openNanos;
     this.commitNanos = openNanos + COMMIT_NANOS;
     ledger.listen(recents);
     alarm.after(0);
@@ -154,7 +158,7 @@ final class Indexer {
   private void catchUp(PlaceIndex index) {
     List<Place> surplus = surplus();
     boolean rested = pace.restNanos() == 0;
-    List<Place> due = rested ? recents.due(CONVERSATIONS_PER_JOB) : List.of();
+    List<Place> due = rested ? worthAJob() : List.of();
     long startNanos = loop.nanos();
     if (uncommitted && startNanos - commitNanos >= 0) {
       uncommitted = false;
@@ -184,6 +188,16 @@ final class Indexer {
     } else if (uncommitted || mayHaveTextless || !recents.isEmpty()) {
       alarm.after(GAP_NANOS);
     }
+  }
+
+  /** A job costs milliseconds however little it writes, and a search hardly misses a few texts. */
+  private List<Place> worthAJob() {
+    List<Place> due = recents.due(CONVERSATIONS_PER_JOB);
+    if (due.isEmpty() || (due.size() < FEW_TEXTS && loop.nanos() - fewWaitUntilNanos < 0)) {
+      return List.of();
+    }
+    fewWaitUntilNanos = loop.nanos() + FEW_TEXTS_GAP_NANOS;
+    return due;
   }
 
   /** When memory is short, the index takes places before it has time for their texts. */
