@@ -130,7 +130,7 @@ final class Leading {
       return false;
     }
     proposedNanos = parts.scope().nanos();
-    if (!brisk) {
+    if (!brisk && !feeds.isEmpty()) {
       brisk = true;
       heartbeat.after(Timing.BUSY_HEARTBEAT);
     }
@@ -204,7 +204,7 @@ final class Leading {
       if (silent >= Timing.LEAST_SUSPICION) {
         owner.seemsCutOff();
       }
-      brisk = parts.scope().nanos() - proposedNanos < Timing.CONTACT;
+      brisk = !feeds.isEmpty() && parts.scope().nanos() - proposedNanos < Timing.CONTACT;
       feeds.values().forEach(EntryFeed::tick);
       parts.scope().flush();
       heartbeat.after(brisk ? Timing.BUSY_HEARTBEAT : Timing.HEARTBEAT);
