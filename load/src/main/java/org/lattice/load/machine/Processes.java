@@ -1,5 +1,6 @@
 package org.lattice.load.machine;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,14 +11,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lattice.load.fleet.Inventory;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Naming;
+import org.lattice.load.plan.Plan;
 import org.lattice.load.scenario.Conditions;
 import org.lattice.load.scenario.Scenario;
 import org.lattice.load.standin.StandInMain;
+import org.lattice.load.standin.Workloads;
 import org.lattice.load.support.Folders;
 import org.lattice.load.worker.WorkerMain;
 import org.lattice.network.Addresses;
@@ -61,14 +65,15 @@ final class Processes {
     for (int place : placesIn(inventory.nodes())) {
       addNode(owners.get(place), place - owners.indexOf(owners.get(place)));
     }
+    Supplier<Plan> plan = Suppliers.memoize(() -> new Plan(run.scenario()));
     for (int process : placesIn(inventory.standIns())) {
-      addStandIns(process);
+      addStandIns(process, Workloads.of(plan.get()));
     }
     for (int shard : placesIn(inventory.shards())) {
       addShard(shard);
     }
     for (int worker : placesIn(inventory.workers())) {
-      addWorker(worker, Collections.frequency(inventory.workers(), machine.host()));
+      addWorker(worker, plan.get(), Collections.frequency(inventory.workers(), machine.host()));
     }
     if (machine.options().nodeCores > 0) {
       List<Child> pinned = nodes.stream().map(Node::child).toList();
@@ -120,14 +125,15 @@ final class Processes {
         StandardOpenOption.APPEND);
   }
 
-  private void addStandIns(int index) throws IOException, ConfigException {
+  private void addStandIns(int index, double[] workloads) throws IOException, ConfigException {
     String name = "stand-ins-" + index;
     Scenario.Domains domains = run.scenario().domains();
     var configs = new ArrayList<StandInMain.StandIn>();
     var admins = new ArrayList<AdminClient>();
     for (int domain : run.inventory().standInsOf(index, domains)) {
       Path config = copied(deployment.nodeConfig(Naming.domain(domain), 0));
-      configs.add(new StandInMain.StandIn(config, isBusy(domain) ? BUSY_STAND_IN_CORES : 1));
+      int cores = isBusy(domain) ? BUSY_STAND_IN_CORES : 1;
+      configs.add(new StandInMain.StandIn(config, cores, workloads[domain]));
       admins.add(AdminClient.of(NodeConfig.read(config), 0));
     }
     Path file =
@@ -175,7 +181,7 @@ final class Processes {
   }
 
   /** Workers that share their machine with nodes leave them half of its cores. */
-  private void addWorker(int index, int workersHere) throws IOException {
+  private void addWorker(int index, Plan plan, int workersHere) throws IOException {
     int divisor = workersHere * (isShared() ? 2 : 1);
     String name = RunFolder.workerPart(index);
     Path file =
@@ -187,7 +193,8 @@ final class Processes {
                 machine.options().recordDir)
             .write(Files.createDirectory(machine.work().resolve(name)));
 
-    var flags = new ArrayList<>(ToolJvm.forWorker(run, memoryShare(run.inventory().workers())));
+    var flags =
+        new ArrayList<>(ToolJvm.forWorker(run, plan, memoryShare(run.inventory().workers())));
     flags.addAll(flags(name, machine.options().workerFlags));
     workers.add(new Child(name, ManagedProcess.tool(WorkerMain.class, file, flags)));
   }

@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.lattice.load.fleet.RunFolder;
-import org.lattice.load.scenario.Scenario.Group;
+import org.lattice.load.plan.Plan;
 import org.lattice.node.launch.JvmOptions;
 
 /**
@@ -19,10 +19,13 @@ final class ToolJvm {
   private static final long MOST_MIB = 24 << 10;
   private static final double MIB_PER_CLIENT = 0.1;
 
+  /** Every worker holds the whole plan. */
+  private static final double MIB_PER_CONVERSATION = 0.001;
+
   /** Room for garbage, and for documents that every client in a hot conversation keeps. */
   private static final double MIB_PER_ACTION_A_SECOND = 4;
 
-  /** A focused run keeps few of the readers, and its typists have few viewers each. */
+  /** The typists of a focused run have few viewers each. */
   private static final double FOCUSED_SHARE = 0.06;
 
   private static final long MIB_PER_STAND_IN = 64;
@@ -41,18 +44,33 @@ final class ToolJvm {
             + (long) (actions * STAND_IN_MIB_PER_ACTION_A_SECOND);
     var flags = new ArrayList<>(flags(wantedMib, memoryShare));
     flags.addAll(JvmOptions.inherited());
+    // As in node.options: a node's profile is flat, and the full compiler would never be done.
+    flags.addAll(
+        List.of(
+            "-XX:FreqInlineSize=60",
+            "-XX:MaxInlineLevel=6",
+            "-XX:InlineSmallCode=800",
+            "-XX:-DoEscapeAnalysis",
+            "-XX:Tier4InvocationThreshold=300",
+            "-XX:Tier4MinInvocationThreshold=60",
+            "-XX:Tier4CompileThreshold=600",
+            "-XX:Tier4BackEdgeThreshold=15000"));
     return flags;
   }
 
-  static List<String> forWorker(RunFolder run, double memoryShare) {
-    double wantedMib = 0;
-    for (Group group : run.scenario().groups()) {
-      wantedMib +=
-          group.count() * MIB_PER_CLIENT + group.actionsPerSecond() * MIB_PER_ACTION_A_SECOND;
-    }
-
+  static List<String> forWorker(RunFolder run, Plan plan, double memoryShare) {
     double kept = run.scenario().domains().standIns().isEmpty() ? 1 : FOCUSED_SHARE;
-    return flags((long) (kept * wantedMib) / run.inventory().workers().size(), memoryShare);
+    double allMib =
+        plan.clients().size() * MIB_PER_CLIENT
+            + kept * run.scenario().actionsPerSecond() * MIB_PER_ACTION_A_SECOND;
+    long shareMib =
+        (long)
+            (allMib / run.inventory().workers().size()
+                + plan.conversations().size() * MIB_PER_CONVERSATION);
+    var flags = new ArrayList<>(flags(shareMib, memoryShare));
+    // Compile untaken branches too. A fault takes many at once, for all of a thread's clients.
+    flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    return flags;
   }
 
   private static List<String> flags(long wantedMib, double memoryShare) {
@@ -66,9 +84,8 @@ final class ToolJvm {
         "-XX:SoftMaxHeapSize=" + touchedMib + "m",
         "-Xmx" + maxMib + "m",
         "-XX:+AlwaysPreTouch",
-        // Compile untaken branches too. A fault takes many at once, for all of a thread's clients.
-        "-XX:PerMethodTrapLimit=0",
-        "-XX:PerBytecodeTrapLimit=0",
+        "-XX:+UseTransparentHugePages",
+        "-Xlog:pagesize=off",
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:+PerfDisableSharedMem",
