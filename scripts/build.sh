@@ -43,12 +43,24 @@ unpack_libraries() {
 
 # Each build gets its own folder, laid out as the package is, so that building again does not
 # change the jars under a running node.
+install_folder() {
+  echo "$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run scripts/build.sh)"
+}
+
 build_java() {
-  local install jars jar library shared
-  install=$built/install/$(fingerprint pom.xml ./*/pom.xml ./*/src/main scripts/run scripts/build.sh)
+  local install
+  install=$(install_folder)
   if [[ ! -e $install/bin/lattice ]]; then
     say 'building the server'
     maven -q -T1C package -Dmaven.test.skip -pl cli -am >&2
+  fi
+  install_java "$install"
+}
+
+# install_java FOLDER: makes the current build of the jars that Maven has packaged.
+install_java() {
+  local install=$1 jars jar library shared
+  if [[ ! -e $install/bin/lattice ]]; then
     mkdir -p "$install"/{bin,lib}
     IFS=: read -ra jars <<<"$(<cli/target/classpath)"
     cp -f --remove-destination "cli/target/lattice-cli-$(version).jar" \
@@ -114,16 +126,21 @@ make_package() {
   echo "$1/$name.tar.gz"
 }
 
-# make_clients FOLDER: a Maven repository with the Java client, and the TypeScript client's npm package.
-make_clients() {
+# make_java_client FOLDER: a Maven repository with the Java client.
+make_java_client() {
   local folder=$1
   mkdir -p "$folder"
-  need_node
-  say 'building the clients'
   # Naming the goals leaves out `install`, which would write to the user's own repository.
   maven -q -T1C -pl client -am -Dmaven.test.skip -DaltDeploymentRepository="lattice::file:$folder/maven" \
     package source:jar-no-fork javadoc:jar deploy:deploy >&2
   echo "$folder/maven"
+}
+
+# make_typescript_client FOLDER: the TypeScript client's npm package.
+make_typescript_client() {
+  local folder=$1
+  mkdir -p "$folder"
+  need_node
   npm --prefix "$root/web" run --silent build:client >&2
   cp "$root/LICENSE" "$root/web/client-package/dist"
   echo "$folder/$(npm pack --silent --pack-destination "$folder" "$root/web/client-package")"

@@ -1,8 +1,12 @@
+import { availableParallelism } from "node:os";
 import { defineConfig } from "vitest/config";
 import { serviceWorker } from "./worker.config.ts";
 
 /** How long a browser test waits for any one thing. A busy machine may stall for many seconds. */
 const PATIENCE_MS = 90_000;
+
+/** Each worker of the browser's tests has its own. */
+const federations = availableParallelism() >= 32 ? 4 : 2;
 
 const inBrowser = {
   globalSetup: "test/support/federation-setup.ts",
@@ -28,7 +32,7 @@ export default defineConfig({
         test: {
           name: "browser",
           include: ["test/browser/*.test.ts"],
-          maxWorkers: process.env.LATTICE_DIR ? 1 : 2,
+          maxWorkers: process.env.LATTICE_DIR ? 1 : federations,
           sequence: { groupOrder: 1 },
           ...inBrowser,
         },

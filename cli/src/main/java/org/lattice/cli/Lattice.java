@@ -93,6 +93,7 @@ public final class Lattice {
         .footer(
             "In a source checkout, also:",
             "  test      Run every test and check.",
+            "  check     Run the quick ones, before a commit.",
             "  package   Build an archive to install on servers.",
             "  clients   Build the client libraries, for Maven and npm.");
     return line.setExecutionExceptionHandler(Lattice::explain);
