@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import org.lattice.document.Levels;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Stored;
@@ -33,6 +35,10 @@ final class HostPosition {
   private Position stored;
   private long epoch;
   private long heard;
+
+  /** This domain's rule level at {@link #heard}. A host leaves out what that cannot follow. */
+  private int level;
+
   private boolean heardOnConnection;
   private boolean storing;
   private Confirmation confirmed = Confirmation.getDefaultInstance();
@@ -55,17 +61,31 @@ final class HostPosition {
         row == null ? Position.getDefaultInstance() : Stored.parse(Position.parser(), row);
     this.epoch = stored.getEpoch();
     this.heard = stored.getIndex();
+    this.level = Levels.ofField(stored.getLevel());
   }
 
   /** A connection has begun. Returns where the host is to start. */
   Position subscribe() {
+    int own = DomainLevels.own(term.ledger().format());
+    if (own != level) {
+      level = own;
+      heard = 0;
+    }
     heardOnConnection = false;
     confirmed = Confirmation.getDefaultInstance();
     return heardPosition();
   }
 
   Position heardPosition() {
-    return Position.newBuilder().setEpoch(epoch).setIndex(heard).build();
+    return at(heard);
+  }
+
+  private Position at(long index) {
+    return Position.newBuilder()
+        .setEpoch(epoch)
+        .setIndex(index)
+        .setLevel(Levels.toField(level))
+        .build();
   }
 
   /** Returns whether the epoch is a new one, in which the host may have lost history. */
@@ -119,20 +139,20 @@ final class HostPosition {
 
   private void store() {
     confirm();
-    if (storing || (stored.getEpoch() == epoch && stored.getIndex() == heard)) {
+    if (storing || stored.equals(at(heard))) {
       return;
     }
     storing = true;
-    long reachedEpoch = epoch;
+    Position start = at(0);
     long reached = Math.min(heard, storableIndex.getAsLong());
     // A segment on its way may not apply. It has then become a fetch.
     term.rounds()
         .afterApplied(
-            () -> write(reachedEpoch == epoch ? Math.min(reached, storableIndex.getAsLong()) : -1));
+            () -> write(start.equals(at(0)) ? Math.min(reached, storableIndex.getAsLong()) : -1));
   }
 
   private void write(long index) {
-    Position next = Position.newBuilder().setEpoch(epoch).setIndex(index).build();
+    Position next = at(index);
     if (index < 0 || next.equals(stored)) {
       stored();
       return;
@@ -151,7 +171,7 @@ final class HostPosition {
   private void stored() {
     storing = false;
     confirm();
-    if (link.isConnected() && (stored.getEpoch() != epoch || stored.getIndex() != heard)) {
+    if (link.isConnected() && !stored.equals(at(heard))) {
       confirmSoon();
     }
   }

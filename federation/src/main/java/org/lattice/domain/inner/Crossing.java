@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.Link;
@@ -160,6 +161,7 @@ final class Crossing {
         .setConnected(
             Connected.newBuilder()
                 .setPeer(link.peer())
+                .setLevel(Levels.toField(link.level()))
                 .setSilentNanos(silentNanos)
                 .setRoundTripNanos(link.roundTripNanos()));
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.link.Favours;
 import org.lattice.domain.link.PacedSender;
@@ -72,6 +73,7 @@ final class InnerChannel implements PeerChannel {
   private long heardBeforeNanos;
   private long roundTripNanos;
   private int gatherMillis;
+  private int level = Levels.FIRST;
   private long liveBytes;
   private long packetNumber;
   private boolean owesHistory;
@@ -106,6 +108,7 @@ final class InnerChannel implements PeerChannel {
     connectedAtNanos = loop.nanos();
     heardBeforeNanos = loop.nanos() - connected.getSilentNanos();
     roundTripNanos = connected.getRoundTripNanos();
+    level = Levels.ofField(connected.getLevel());
     next = null;
   }
 
@@ -233,6 +236,11 @@ final class InnerChannel implements PeerChannel {
   @Override
   public int gatherMillis() {
     return Math.max(gatherMillis, home == null ? 0 : home.state().getGatherMs());
+  }
+
+  @Override
+  public int level() {
+    return level;
   }
 
   @Override

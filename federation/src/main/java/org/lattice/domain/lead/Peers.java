@@ -27,6 +27,7 @@ import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
 import org.lattice.domain.inner.Arrivals;
 import org.lattice.domain.inner.Junction;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
@@ -381,6 +382,11 @@ final class Peers implements Outside, Links.Handler {
   @Override
   public int gatherMillis() {
     return Math.max(gatherMillis.getAsInt(), junction == null ? 0 : junction.gatherMillis());
+  }
+
+  @Override
+  public int level() {
+    return DomainLevels.own(ledger.format());
   }
 
   @Override

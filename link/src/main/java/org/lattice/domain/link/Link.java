@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.tracing.Tracing;
@@ -54,6 +55,11 @@ public final class Link implements PeerChannel {
   private long session;
   private @Nullable Signer keyInUse;
   private int gatherMillis;
+  private int level = Levels.FIRST;
+
+  /** This domain's, when the connection began. */
+  private int ownLevel;
+
   private boolean timesNextFrame;
 
   private long connectedNanos;
@@ -158,6 +164,11 @@ public final class Link implements PeerChannel {
   @Override
   public int gatherMillis() {
     return gatherMillis;
+  }
+
+  @Override
+  public int level() {
+    return level;
   }
 
   @Override
@@ -437,6 +448,8 @@ public final class Link implements PeerChannel {
         new PeerConnection(
             loop, delays, patience, routes, links.windows(), links.meters().resent(), new Wire());
     connectedNanos = loop.nanos();
+    level = Levels.ofField(header.getLevel());
+    ownLevel = links.handler().level();
     links.meters().connections().add(1);
     if (lastError.equals(rejection) || lastError.startsWith("speaks federation protocol")) {
       lastError = "";
@@ -448,6 +461,10 @@ public final class Link implements PeerChannel {
   private void accept(Header header, long sequence, ByteString packet, int relay) {
     PeerConnection current = connection;
     if (current == null) {
+      return;
+    }
+    if (level != Levels.ofField(header.getLevel()) || ownLevel != links.handler().level()) {
+      restart(); // What either end has asked for, and been told, depends on them.
       return;
     }
     confirmed |= header.getTo() != 0;
@@ -536,6 +553,7 @@ public final class Link implements PeerChannel {
 
   private RelayPort.Draft seal(Header.Builder header, ByteString packet) {
     delays.stamp(header, loop.nanos());
+    header.setLevel(Levels.toField(links.handler().level()));
     Envelope.Builder envelope =
         Envelope.newBuilder().setProtocol(Protocols.FEDERATION).setHeader(header).setPacket(packet);
     return links.seal(peer, envelope.build());

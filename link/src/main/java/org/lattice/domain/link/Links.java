@@ -112,6 +112,9 @@ public final class Links implements PeerChannels {
 
     /** For how long peers should gather changes. */
     int gatherMillis();
+
+    /** The highest rule level that this domain can follow. */
+    int level();
   }
 
   public Links(

@@ -38,6 +38,9 @@ public interface PeerChannel {
   /** For how long the peer asks that changes be gathered. 0 while it is within its capacity. */
   int gatherMillis();
 
+  /** The highest rule level that the peer can follow. It is the same for a whole connection. */
+  int level();
+
   /** Tells the operator what the peer did wrong. */
   void blame(String error);
 
