@@ -227,6 +227,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The independent checker](independent-checker.md) | |
 | [System tests, and the upgrade test](system-tests.md) | |
 | [Tests that give the same answer every time](tests-that-repeat.md) | |
+| [Suites side by side](suites-side-by-side.md) | |
 | [Tests that were changed after they failed](tests-that-were-changed.md) | |
 | [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |
 | [One script for every machine](one-script-for-every-machine.md) | |
