@@ -26,6 +26,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.PeopleProto.KnownNames;
+import org.lattice.domain.proto.PeopleProto.NamesQuestion;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.text.PersonNames;
 import org.lattice.platform.Alarm;
@@ -60,7 +61,7 @@ final class NameExchange {
   private final Loop loop;
   private final String domain;
   private final Function<String, @Nullable PeerChannel> channels;
-  private final Function<String, CompletableFuture<KnownNames>> own;
+  private final Function<NamesQuestion, CompletableFuture<KnownNames>> own;
   private final Map<String, Inquiry> underWay = new HashMap<>();
   private final Map<String, Asker> askers = new LruMap<>(MOST_UNDER_WAY);
   private final Map<String, Questions> unasked = new HashMap<>();
@@ -84,7 +85,7 @@ final class NameExchange {
       Loop loop,
       String domain,
       Function<String, @Nullable PeerChannel> channels,
-      Function<String, CompletableFuture<KnownNames>> own) {
+      Function<NamesQuestion, CompletableFuture<KnownNames>> own) {
     this.loop = loop;
     this.domain = domain;
     this.channels = channels;
@@ -128,7 +129,7 @@ final class NameExchange {
 
   /** Empty for a peer that has no right to it, as for a conversation that does not exist. */
   private CompletableFuture<KnownNames> answer(String peer, String conversation) {
-    return own.apply(conversation)
+    return own.apply(about(conversation).build())
         .thenCompose(
             known -> {
               if (!known.getDomainsList().contains(peer)) {
@@ -145,6 +146,10 @@ final class NameExchange {
                         return known(all, others.getUntoldList()).mergeFrom(known).build();
                       });
             });
+  }
+
+  private static NamesQuestion.Builder about(String conversation) {
+    return NamesQuestion.newBuilder().setConversation(conversation);
   }
 
   /** By address, with an empty name for one who has none. */
@@ -250,6 +255,7 @@ final class NameExchange {
     private final boolean hosted;
     private final Map<String, String> names;
     private final List<String> untoldBefore;
+    private @Nullable CompletableFuture<Set<String>> writers;
     private int asked;
 
     Inquiry(String conversation, KnownNames before) {
@@ -263,7 +269,7 @@ final class NameExchange {
       patience.after((hosted ? 1 : 2) * HOSTS_WAIT_NANOS);
       // Over a slow link, a late answer serves whoever asks next.
       end.after(10 * HOSTS_WAIT_NANOS);
-      var _ = own.apply(conversation).thenAccept(this::ask);
+      var _ = own.apply(about(conversation).build()).thenAccept(this::ask);
     }
 
     private void ask(KnownNames ours) {
@@ -290,20 +296,44 @@ final class NameExchange {
       }
     }
 
-    /** A member speaks only for its own people, and a host for all but ours. */
     void heard(String peer, DisplayNames told) {
-      if (!awaited.remove(peer)) {
+      if (!awaited.contains(peer)) {
+        return;
+      }
+      if (!hosted || told.getNamesCount() + told.getUnnamedCount() <= share()) {
+        take(peer, told, Set.of());
+        return;
+      }
+      if (writers == null) {
+        writers =
+            own.apply(about(conversation).setWithWriters(true).build())
+                .handle(
+                    (known, _) -> known == null ? Set.of() : Set.copyOf(known.getWritersList()));
+      }
+      var _ = writers.thenAccept(found -> take(peer, told, found));
+    }
+
+    /** How many of one domain's word are kept, besides writers. */
+    private int share() {
+      return hosted ? Math.max(1, MOST_NAMES / asked) : 3 * MOST_NAMES;
+    }
+
+    /** A member speaks only for its own people, and a host for all but ours. */
+    private void take(String peer, DisplayNames told, Set<String> first) {
+      if (!equals(underWay.get(conversation)) || !awaited.remove(peer)) {
         return;
       }
       Predicate<String> isIts =
           address -> hosted ? Names.isAt(address, peer) : !Names.isAt(address, domain);
       names.keySet().removeIf(isIts);
       unasked.computeIfAbsent(peer, Questions::new).hasAnswered = true;
-      int most = hosted ? Math.max(1, MOST_NAMES / asked) : 2 * MOST_NAMES;
+      int most = share();
       Stream.concat(
-              told.getNamesMap().entrySet().stream(),
-              told.getUnnamedList().stream().map(address -> Map.entry(address, "")))
-          .limit(most)
+              Stream.concat(
+                      told.getNamesMap().entrySet().stream(),
+                      told.getUnnamedList().stream().map(address -> Map.entry(address, "")))
+                  .limit(most),
+              told.getNamesMap().entrySet().stream().filter(one -> first.contains(one.getKey())))
           .filter(one -> Names.isAddress(one.getKey()) && isIts.test(one.getKey()))
           .forEach(one -> names.put(one.getKey(), shown(one.getValue())));
       if (!told.getListsAll() || told.getNamesCount() + told.getUnnamedCount() > most) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.call.Method;
@@ -63,7 +64,7 @@ public final class SharedNames {
 
   /** Answers other shards, while this copy is {@code serving}. */
   public void serve(BooleanSupplier serving) {
-    gathering.serve(OWN, serving, question -> completedFuture(stored(question.getConversation())));
+    gathering.serve(OWN, serving, this::stored);
     gathering.serve(FOREIGN, serving, this::askLeader);
   }
 
@@ -81,7 +82,7 @@ public final class SharedNames {
               scope,
               ledger.domain(),
               leader::channelTo,
-              id -> own(id).thenApplyAsync(it -> it, scope::execute));
+              question -> own(question).thenApplyAsync(it -> it, scope::execute));
       leader.passNamesTo(exchange::receive);
       term = new Term(leader, scope, exchange);
     }
@@ -114,8 +115,13 @@ public final class SharedNames {
         .exceptionally(_ -> KnownNames.getDefaultInstance());
   }
 
-  /** The names of those among a conversation's people who are of this domain. */
-  public Map<String, String> local(String conversation, Stream<String> addresses) {
+  /** The names of those among a conversation's people who are of this domain. Authors go first. */
+  public Map<String, String> local(Conversation document) {
+    Set<String> present = document.participants().keySet();
+    return local(document.id(), Sets.union(document.authors(), present).stream());
+  }
+
+  private Map<String, String> local(String conversation, Stream<String> addresses) {
     AccountRows accounts = new AccountRows(ledger.store());
     Map<String, String> names = new TreeMap<>();
     addresses
@@ -135,21 +141,40 @@ public final class SharedNames {
     return leadership.calls().call(leadership::leaderNode, FOREIGN, question, PATIENCE_NANOS);
   }
 
-  private CompletableFuture<KnownNames> own(String conversation) {
-    return ledger.holds(conversation)
-        ? completedFuture(stored(conversation))
-        : gathering.askHolder(
-            conversation, OWN, NamesQuestion.newBuilder().setConversation(conversation).build());
+  private CompletableFuture<KnownNames> own(NamesQuestion question) {
+    return ledger.holds(question.getConversation())
+        ? stored(question)
+        : gathering.askHolder(question.getConversation(), OWN, question);
   }
 
-  private KnownNames stored(String conversation) {
-    ConversationCopy copy = ledger.conversation(conversation);
-    KnownNames.Builder known =
-        KnownNames.newBuilder().putAllNames(local(conversation, copy.locals().stream()));
-    copy.locals().stream()
+  /** Only the document says who has written, so it is loaded only where names must be left out. */
+  private CompletableFuture<KnownNames> stored(NamesQuestion question) {
+    ConversationCopy copy = ledger.conversation(question.getConversation());
+    boolean mustChoose =
+        question.getWithWriters() || copy.locals().size() > NameExchange.MOST_NAMES;
+    if (!mustChoose || !ledger.documents().canLoad(copy)) {
+      return completedFuture(stored(copy, Set.of()));
+    }
+    var room = new CompletableFuture<Void>();
+    if (!ledger.documents().mayAdvance(copy, () -> room.complete(null))) {
+      return room.thenCompose(_ -> stored(question));
+    }
+    Conversation document = ledger.documents().of(copy);
+    return completedFuture(
+        stored(copy, Sets.intersection(document.authors(), document.participants().keySet())));
+  }
+
+  private KnownNames stored(ConversationCopy copy, Set<String> writers) {
+    List<String> told =
+        Sets.union(Sets.intersection(writers, copy.locals()), copy.locals()).stream()
+            .limit(NameExchange.MOST_NAMES)
+            .toList();
+    KnownNames.Builder known = KnownNames.newBuilder().putAllNames(local(copy.id(), told.stream()));
+    told.stream().filter(address -> !known.containsNames(address)).forEach(known::addUnnamed);
+    writers.stream()
+        .filter(address -> !Names.isAt(address, ledger.domain()))
         .limit(NameExchange.MOST_NAMES)
-        .filter(address -> !known.containsNames(address))
-        .forEach(known::addUnnamed);
+        .forEach(known::addWriters);
     if (copy.stop() != null || copy.locals().size() > NameExchange.MOST_NAMES) {
       known.addUntold(ledger.domain());
     }

@@ -30,12 +30,14 @@ class NameExchangeTest {
           scheduler.newProcess("leader"),
           "a.test",
           this::channel,
-          id ->
+          question ->
               completedFuture(
                   KnownNames.newBuilder()
                       .putAllNames(OURS)
                       .addAllDomains(
-                          id.equals(HOSTED) ? List.of("b.test", "c.test") : List.of("b.test"))
+                          question.getConversation().equals(HOSTED)
+                              ? List.of("b.test", "c.test")
+                              : List.of("b.test"))
                       .build()));
 
   @Test

@@ -2,7 +2,6 @@ package org.lattice.node.api;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +101,7 @@ final class NameCalls {
       SharedNames shared, Conversation document, Map<String, String> foreign) {
     Set<String> present = document.participants().keySet();
     Map<String, String> names = new TreeMap<>(Maps.filterKeys(foreign, present::contains));
-    names.putAll(shared.local(document.id(), Sets.union(present, document.authors()).stream()));
+    names.putAll(shared.local(document));
     return new Named(names);
   }
 

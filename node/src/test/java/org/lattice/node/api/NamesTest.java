@@ -117,6 +117,47 @@ class NamesTest {
   }
 
   @Test
+  void writersHaveNamesAmongMoreReadersThanAreNamed() throws Exception {
+    Program owner = person("owner@a.test", "").exempt(a, true);
+    Program far = person("zfar@c.test", "Far");
+    List<String> readers = new ArrayList<>(List.of(far.address()));
+    List<Admin.Name> crowd =
+        IntStream.range(0, 2000).mapToObj(i -> new Admin.Name("crowd" + i, "Reader")).toList();
+    for (String domain : List.of("a.test", "b.test")) {
+      var admin = federation.domain(domain).admin();
+      admin.putAccounts(
+          crowd.stream().map(one -> new Admin.NewAccount(one.name(), null, null)).toList());
+      admin.rename(crowd);
+      crowd.forEach(one -> readers.add(one.name() + "@" + domain));
+    }
+    String body =
+        "{'participants':%s}"
+            .formatted(
+                readers.stream().map("{'address':'%s','role':'reader'}"::formatted).toList());
+    String pad = "conversations/" + owner.call("POST conversations", body).ok().at("/conversation");
+    far.await(pad, 1);
+    List<String> writers = new ArrayList<>();
+    for (String domain : List.of("a.test", "b.test")) {
+      for (int i = 0; i < 12; i++) {
+        Program writer = person("writer" + i + "@" + domain, "Writer");
+        owner.call("PUT " + pad + "/participants/" + writer.address(), "{'role':'editor'}").ok();
+        writer.await(pad, 1);
+        writer.call("POST " + pad + "/messages", "{'text':'Hello'}").ok();
+        writers.add(writer.address());
+      }
+    }
+
+    far.await(pad, 1 + 2 * writers.size());
+    for (Program reader : List.of(owner, far)) {
+      JsonNode names;
+      do {
+        names = reader.call("GET " + pad + "/names").ok().json().get("names");
+      } while (names.propertyNames().stream().noneMatch(one -> one.endsWith("@b.test")));
+      assertThat(names.propertyNames()).containsAll(writers);
+    }
+  }
+
+  @Test
   void aGroupIsFoundInItsOwnDomainAndShowsItsPresentMembers() throws Exception {
     Path secret = a.nodes().getFirst().config().paths().adminSecret();
     Program inviter = person("inviter@a.test", "");
