@@ -273,3 +273,31 @@ test("right-to-left items and quotes have their marks on the right", async () =>
   await expect.poll(async () => (await linesOn(bob))[0]).toBe("check+ שלום עולם");
   await bob.inspect("right-to-left");
 });
+
+test("a style that is given to several lines leaves those that have it as they are", async () => {
+  const line = (text: string, attributes: Record<string, string>) => [
+    { text: "\n", attributes: attributesOf(attributes) },
+    { text, attributes: attributesOf({}) },
+  ];
+  const alice = await startConversation([BOB], (edits) => {
+    edits.insert(edits.post(""), undefined, [
+      ...line("Milk", { line: "check", checked: "1" }),
+      ...line("Eggs", { line: "check" }),
+      ...line("Tea", {}),
+    ]);
+    edits.insert(edits.post(""), undefined, [
+      ...line("Five", { line: "number", start: "5" }),
+      ...line("Six", {}),
+    ]);
+  });
+  const bob = await Person.arrive(BOB, alice.id);
+  await bob.point(0, "Tea");
+  await bob.press("Control+a");
+  await bob.page.getByRole("button", { name: "Checklist" }).click();
+  await expect.poll(() => linesOn(bob)).toEqual(["check+ Milk", "check Eggs", "check Tea"]);
+  await bob.press("Control+Alt+Enter");
+  await expect.poll(() => linesOn(bob)).toEqual(["check+ Milk", "check+ Eggs", "check+ Tea"]);
+  await bob.point(1, "Six");
+  await bob.press("Control+a", "Control+Shift+7");
+  await expect.poll(() => linesOn(bob, 1)).toEqual(["number@5 Five", "number Six"]);
+});

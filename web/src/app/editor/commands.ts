@@ -98,21 +98,17 @@ export function toggleTextStyle(style: TextStyle): Command {
 export function toggleLineStyle(style: LineStyle): Command {
   return (state, dispatch) => {
     const line = hasLineStyle(state, style) ? "" : style;
-    const change = ({ indent }: LineAttrs) => ({
-      line,
-      checked: false,
-      start: null,
-      indent: isList(line) ? indent : 0,
-    });
+    const change = ({ line: had, indent }: LineAttrs) =>
+      had === line ? {} : { line, checked: false, start: null, indent: isList(line) ? indent : 0 };
     return changeLines(change)(state, dispatch);
   };
 }
 
 export function indentBy(levels: number): Command {
-  return changeLines(({ indent }) => ({
-    indent: Math.min(Math.max(indent + levels, 0), MAX_INDENT),
-    start: null,
-  }));
+  return changeLines(({ indent: had }) => {
+    const indent = Math.min(Math.max(had + levels, 0), MAX_INDENT);
+    return indent === had ? {} : { indent, start: null };
+  });
 }
 
 /** Tab indents only in lists, and only where it can, so that it still leaves the editor. */
@@ -124,9 +120,11 @@ export function indentListBy(levels: number): Command {
   };
 }
 
-export const toggleChecked: Command = (state, dispatch) =>
-  hasLineStyle(state, "check") &&
-  changeLines(({ checked }) => ({ checked: !checked }))(state, dispatch);
+/** Ticks are cleared only if every selected item has one. */
+export const toggleChecked: Command = (state, dispatch) => {
+  const checked = selectedLines(state).some(({ node }) => !lineAttrs(node).checked);
+  return hasLineStyle(state, "check") && changeLines(() => ({ checked }))(state, dispatch);
+};
 
 /** Takes a line one step back towards a plain paragraph. */
 const unwrapLine = changeLines(({ indent, line }) =>
