@@ -308,3 +308,32 @@ test("a search says that a filter narrows it", async () => {
   await bob.page.getByLabel("Search").fill("quagga");
   await bob.reads("Nothing under Mentions matches");
 });
+
+test.each(["to another message", "past a reload", "as a copy"])(
+  "a mention that is moved %s still calls",
+  async (how) => {
+    const alice = await startConversation([BOB, CAROL]);
+    const carol = await Person.arrive(CAROL, alice.id);
+    await carol.composer.click();
+    await carol.type("@bob look ");
+    await carol.point(0, "@bob", "select");
+    await carol.press(how === "as a copy" ? "Control+c" : "Control+x");
+    await carol.hasStatus("Saved");
+    if (how === "past a reload") await carol.page.reload();
+    if (how === "to another message") await carol.composer.click();
+    else await carol.point(0, "look");
+    await carol.press("Control+v");
+    await carol.hasStatus("Saved");
+    if (how === "as a copy") {
+      await carol.point(0, "@bob");
+      await carol.press("Backspace");
+    }
+    await expect.poll(() => alice.document?.messages[0]?.text).toMatch(/^ look/);
+    await expect.poll(() => mentionsIn(alice)).toEqual([`@bob=${BOB}`]);
+
+    const api = await apiOf(BOB);
+    await expect.poll(async () => (await api.unreadEntry(alice.id))?.version).toBe(alice.version);
+    expect((await api.attention(alice.id)).mention).toMatchObject({ by: CAROL });
+    await api.markRead(alice.id, alice.version);
+  },
+);

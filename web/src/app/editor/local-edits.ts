@@ -31,10 +31,11 @@ import {
 } from "../../client";
 import { insertAbove } from "../../client/document/first-line";
 import { RESTYLES } from "./commands";
+import { BRINGS_MENTIONS } from "./mention-edits";
 import { isPhantom, type Projection } from "./projection";
 import { attributesOfLine, attributesOfMarks, lineAttrs, replyOf, schema, fileIn } from "./schema";
 
-/** Marks the transaction that makes a mention. Any other only moves, copies or extends one. */
+/** Marks the transaction in which a mention is chosen. */
 export const ALERTS = "alerts";
 
 interface ChangedRange {
@@ -46,6 +47,9 @@ interface ChangedRange {
 
 /** Tokens that cannot be items: half a surrogate pair, or a marker's character typed as text. */
 const unwritable = new WeakSet<Item>();
+
+/** Whose mentions this page has deleted from a message. The server lets one live on in its paste there. */
+const cutMentions = new WeakMap<Message, Set<string>>();
 
 const isWritable = (token: Item) => !unwritable.has(token);
 const isLineMarker = (item: Item) => item.char === LINE_MARKER;
@@ -68,6 +72,8 @@ export class LocalEdits {
     );
     if (selection?.empty) this.noteBackspace(tr, selection.head);
     const typedOver = tr.getMeta("uiEvent") === "input" ? selection : undefined;
+    const alerts = this.alertsOf(tr);
+    const earlier = this.edits.effects.length;
     tr.steps.forEach((step, i) => {
       const before = tr.docs[i] ?? tr.before;
       const after = tr.docs[i + 1] ?? tr.doc;
@@ -79,13 +85,36 @@ export class LocalEdits {
         const { from, to, newFrom, newTo } = widen(whole, before);
         const index = this.projection.indexAt(from);
         const old = tokens(before, from, to);
-        const fresh = tokens(after, newFrom, newTo, tr.getMeta(ALERTS) === true);
+        const fresh = tokens(after, newFrom, newTo, restyles ? undefined : alerts);
         if (restyles) this.reformat(index, old, fresh);
         else this.replace(index, old, fresh, before.resolve(to));
       }
     });
     // A marker that comes first in a message describes the first line, so an empty one needs its own.
     if (this.hasOwnMarkerAt(1)) this.markerOfLineAt(0);
+    for (const { kind, items } of this.edits.effects.slice(earlier))
+      if (kind === "delete") this.noteCuts(items);
+  }
+
+  /** A pasted mention is a new one, unless the message has called that person already. */
+  private alertsOf(tr: Transaction): ((whom: string) => boolean) | undefined {
+    if (tr.getMeta(ALERTS) === true) return () => true;
+    if (tr.getMeta(BRINGS_MENTIONS) !== true) return undefined;
+    const called = new Set(cutMentions.get(this.message));
+    for (const { attributes } of this.message.items.slice())
+      if (!attributes.has("silent")) called.add(attributes.get("mention") ?? "");
+    return (whom) => !called.has(whom);
+  }
+
+  private noteCuts(items: readonly Item[]): void {
+    for (const { attributes } of items) {
+      const whom = attributes.get("mention");
+      if (whom)
+        cutMentions.set(
+          this.message,
+          (cutMentions.get(this.message) ?? new Set<string>()).add(whom),
+        );
+    }
   }
 
   private noteBackspace({ before, doc, selection: { head } }: Transaction, caret: number): void {
@@ -239,12 +268,12 @@ function shownAs(fresh: readonly Item[], inserted: readonly Item[]): Item[] {
 }
 
 /** A range of a ProseMirror document, as items of no message. */
-function tokens(doc: Node, from: number, to: number, alerts = false): Item[] {
+function tokens(doc: Node, from: number, to: number, alerts?: (whom: string) => boolean): Item[] {
   const result: Item[] = [];
   if (from === to) return result;
   doc.nodesBetween(from, to, (node, position) => {
     const marked = attributesOfMarks(node.marks);
-    const attributes = alerts ? marked : silenced(marked);
+    const attributes = alerts?.(marked.get("mention") ?? "") ? marked : silenced(marked);
     if (node.type === schema.nodes.line) {
       if (position >= from) result.push(new Item(LINE_MARKER, attributesOfLine(lineAttrs(node))));
     } else if (node.type === schema.nodes.file) {

@@ -1,4 +1,4 @@
-// Typing @ offers the participants. Only choosing one alerts them: `LocalEdits` silences the rest.
+// Typing @ offers the participants. Choosing one alerts them. `LocalEdits` decides for the rest.
 import { chainCommands } from "prosemirror-commands";
 import { keydownHandler } from "prosemirror-keymap";
 import { DOMSerializer } from "prosemirror-model";

@@ -199,6 +199,21 @@ class MentionsTest extends ShardStory {
   }
 
   @Test
+  void aMentionLivesOnInACopyThatWasMadeBeforeItsDeletion() {
+    Attributes silent = Mentions.silenced(Attributes.of(Mentions.KEY, BOB));
+    mention(alice, BOB);
+    awaitSaved(alice);
+    OpenConversation ann = federation.user(ANN).open(id);
+    ann.edit(edit -> edit.insert(FIRST_MESSAGE, 5, "@you", silent));
+    assertThat(mentionOf(BOB).version()).isEqualTo(2);
+
+    alice.edit(edit -> edit.delete(FIRST_MESSAGE, 1, 4));
+    assertThat(mentionOf(BOB).version()).isEqualTo(2);
+    alice.edit(edit -> edit.delete(FIRST_MESSAGE, 1, 4));
+    assertThat(list(BOB, MENTIONED)).isEmpty();
+  }
+
+  @Test
   void whatHasEndedAnArchivingIsNotUndoneByDeletingOrMuting() {
     choose(BOB, new Choices(null, true, null, null));
     type(alice, "news");

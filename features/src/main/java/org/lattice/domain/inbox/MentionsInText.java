@@ -13,13 +13,14 @@ import org.lattice.document.Mentions;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
 import org.lattice.protocol.Version;
 
 /**
  * Which of one message's mentions of someone are still there. One outlives its own text if whatever
  * deleted that wrote it again, as a silent rewrite does, or pasted it later, or if the deletion was
- * undone.
+ * undone. So it does in a silent copy from before the deletion.
  */
 final class MentionsInText {
   /** Past so many reads of history, a mention is taken to live on in any later copy. */
@@ -84,8 +85,11 @@ final class MentionsInText {
     rewrites.addAll(cuts);
     while (!rewrites.contains(copy) && deltasRead < MOST_DELTAS) {
       Long next = rewrites.pollFirst();
-      if (next == null || next > copy) {
+      if (next == null) {
         return false;
+      }
+      if (next > copy) {
+        return MentionRows.at(ledger.store(), whom, document.id(), copy, message) == null;
       }
       WriterId cutter = versionAt(next).writer();
       if (cutter.equals(paster)) {
