@@ -174,3 +174,16 @@ test("an inline reply to a file quotes its name", async () => {
   await bob.press("Control+Alt+m");
   expect(await bob.page.locator(".quote span").innerText()).toBe("[a]");
 });
+
+test("a cut file comes back in a paste as plain text, and other programs get its name", async () => {
+  const { bob, arrive, becomes } = await bobAttaches();
+  await bob.type("Here");
+  await attachNamed(bob, "a");
+  await arrive("a");
+  await bob.press("Shift+ArrowLeft", "Control+x", "Home", "Control+Shift+v");
+  await becomes("[a]Here");
+  await bob.press("Control+a", "Control+x", "Control+Shift+v", "!");
+  await becomes("[a]Here!");
+  expect(await bob.page.locator("article .file").count()).toBe(1);
+  expect(await bob.page.evaluate(() => navigator.clipboard.readText())).toBe("[a]Here");
+});

@@ -3,7 +3,7 @@ import { DOMSerializer, Fragment, type Node, Slice } from "prosemirror-model";
 import { Plugin, type Selection } from "prosemirror-state";
 import { withWholeMentions } from "./mention-edits";
 import { Numbering } from "./numbering";
-import { isList, lineAttrs, PLAIN_LINE, schema } from "./schema";
+import { fileIn, isList, lineAttrs, PLAIN_LINE, schema } from "./schema";
 
 /** The number that each copied line had on the screen. */
 const numbers = new WeakMap<Node, number>();
@@ -86,8 +86,12 @@ function copiedLines(slice: Slice, { $from, $to }: Selection): Slice {
 function plainText({ content }: Slice): string {
   const lines = content.content;
   return lines
-    .map((line) => (lines.length > 1 ? prefixOf(line) : "") + line.textContent)
+    .map((line) => (lines.length > 1 ? prefixOf(line) : "") + line.children.map(wordsOf).join(""))
     .join("\n");
+}
+
+function wordsOf(node: Node): string {
+  return node.type === schema.nodes.file ? `[${fileIn(node).name}]` : node.textContent;
 }
 
 function prefixOf(node: Node): string {

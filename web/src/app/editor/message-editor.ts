@@ -25,6 +25,7 @@ import { deleteWordUpToAtom, settleSelection } from "./deleting";
 import type { Action } from "./formats";
 import { holdSelection } from "./held-selection";
 import { actionKeys, editingKeys, keepCaretOutOfFile } from "./keys";
+import { remembersCopies } from "./last-copy";
 import { type LineRange, linesInUse, replaceLines } from "./line-ranges";
 import { LocalEdits } from "./local-edits";
 import { isRule, markdownTyping, OTHERS } from "./markdown-rules";
@@ -146,6 +147,7 @@ export class MessageEditor {
       editingKeys,
       actionKeys((action) => this.perform(action)),
       copying(host.id),
+      remembersCopies,
       pasting({
         isReply: (id) => host.isReplyTo(message, id),
         hasFile: (digest, origin) => origin === host.id || host.shelf.seen.has(digest),

@@ -5,6 +5,7 @@ import type { EditorView } from "prosemirror-view";
 import { toast } from "../ui/toasts";
 import { readHtml } from "./html-lines";
 import { insertLines } from "./insert-lines";
+import { wholeOf } from "./last-copy";
 import { pasteAddress } from "./link-commands";
 import { addressIn, isAddress, isShortened } from "./links";
 import { BRINGS_MENTIONS } from "./mention-edits";
@@ -59,7 +60,7 @@ export function pasting(around: Target): Plugin {
           isAddress(text) && !isShortened(text) && !hasMoreThanWords(clipboardData, isBlank);
         if (isOnlyAddress && !asText && !isInCode(state.tr))
           return pasteAddress(text)(state, view.dispatch);
-        insert(view, state.tr, clipboardData, asText);
+        insert(view, state.tr, asText ? wholeOf(clipboardData) : clipboardData, asText);
         return true;
       },
 
@@ -150,7 +151,8 @@ function isInCode({ selection: { $from } }: Transaction): boolean {
 function linesOf(data: DataTransfer, tr: Transaction, asText: boolean): Node[] {
   const text = textOf(data);
   const inCodeBlock = lineAttrs(tr.selection.$from.parent).line === "code";
-  if (inCodeBlock && hasAtoms(data)) return unstyled(readHtml(data.getData("text/html")).lines, tr);
+  if ((asText || inCodeBlock) && hasAtoms(data))
+    return unstyled(readHtml(data.getData("text/html")).lines, tr);
   const html = text && (asText || inCodeBlock) ? "" : data.getData("text/html");
   const { lines, hasPictures, hasText } = readHtml(html, text);
   const leavesOut = hasPictures || (!hasText && (data.files.length > 0 || (html !== "" && !text)));
