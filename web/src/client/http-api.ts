@@ -1,6 +1,8 @@
 import { fromBinary } from "@bufbuild/protobuf";
 import type { Attention, Choices } from "./attention";
+import { attributesOf } from "./document/attributes";
 import { decodeChange } from "./document/codec";
+import { type FileInfo, fileOf } from "./document/files";
 import { type Change, type Role, type Span } from "./document/ops";
 import { isWholeHistory } from "./history-file";
 import { UpdateSchema } from "./generated/lattice/client_pb";
@@ -170,6 +172,10 @@ export interface Completions {
 export type AddressStatus = "known" | "unknown" | "disabled" | "elsewhere" | "undelivered";
 
 export type ExportFormat = "markdown" | "html" | "zip" | "history";
+
+interface AddedFile {
+  readonly span: { readonly attributes: Record<string, string> };
+}
 
 export class HttpError extends Error {
   /** `status` is 0 when no node answered. */
@@ -375,14 +381,22 @@ export class HttpApi {
   }
 
   /** Returns the file's digest. Without a `send` that reports progress, it has 15 s. */
-  async addFile(
+  async addFile(conversation: string, name: string, body: Blob, send?: Sender): Promise<string> {
+    return (await this.addNamedFile(conversation, name, body, send)).digest;
+  }
+
+  /** As `addFile`, and also gives the type that the server makes of the name. */
+  async addNamedFile(
     conversation: string,
     name: string,
     body: Blob,
     send: Sender = (url, headers, signal) => fetch(url, { method: "POST", headers, body, signal }),
-  ): Promise<string> {
+  ): Promise<FileInfo> {
     const path = `conversations/${conversation}/files`;
-    return (await this.json<{ digest: string }>(path, { query: { name }, send })).digest;
+    const { span } = await this.json<AddedFile>(path, { query: { name }, send });
+    const file = fileOf(attributesOf(span.attributes));
+    if (!file) throw new Error("The server's answer names no file.");
+    return file;
   }
 
   async file(

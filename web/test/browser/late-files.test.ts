@@ -191,8 +191,11 @@ test("a file in a reply to a refused message can still be added", async () => {
   }
   await attachNamed(bob, "a");
   await bob.reads("was not added");
+  const retry = bob.page.waitForRequest(/\/files\?/);
   bob.linked = true;
   await bob.sees("Agenda");
+  await retry;
+  await bob.reads("was not added");
   await bob.page.unroute(/\/files\?/);
   await bob.button("Try again").click();
   await expect.poll(() => named(alice)).toEqual(["Agenda", "[a]"]);

@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
-import { pastePicture, seesPicture } from "../support/files";
+import { named, pastePicture, seesPicture } from "../support/files";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
 
@@ -122,4 +122,39 @@ test.each(["the same", "another"])("a held demotion is kept on %s device", async
   expect(await bob.page.getByLabel(`Role of ${CAROL}`).inputValue()).toBe("reader");
   wake();
   await bob.hasStatus("Saved");
+});
+
+test("held text and its picture go along from another device, and can be set aside", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Plan"));
+  const [laptop, phone] = [await Person.arrive(BOB, alice.id), await Person.arrive(BOB, alice.id)];
+  const wake = freeze(homeOf(ALICE).pids);
+  await laptop.composer.click();
+  await laptop.type("Errors: ");
+  await pastePicture(laptop);
+  await seesPicture(laptop);
+
+  const downloading = phone.page.waitForEvent("download");
+  await phone.page.getByTitle("Download image.png").click();
+  expect((await downloading).suggestedFilename()).toBe("image.png");
+  await phone.choose("Conversation actions", "Continue in a new conversation");
+  await phone.page.getByLabel("Add this as a message at the end").check();
+  await inspectWideAndNarrow(phone, "successor-bring");
+  await phone.button("Continue").click();
+  await phone.reads("an earlier conversation");
+  await seesPicture(phone);
+  await phone.sees("Plan", "Errors: ");
+  await phone.hasStatus("Saved");
+
+  await laptop.button("Set aside").click();
+  await laptop.hasStatus("Held by your server");
+  await laptop.page.goto(`/#/${phone.conversation}`);
+  await laptop.hasStatus("Saved");
+  await laptop.page.reload();
+  await laptop.reads("Held text");
+  await laptop.hasStatus("Saved");
+
+  wake();
+  await expect.poll(() => named(alice)).toEqual(["Plan", "Errors: [image.png]"]);
+  const aside = () => localStorage.getItem("lattice.1.aside.bob@beta.test");
+  await expect.poll(() => phone.page.evaluate(aside)).toBe("[]");
 });

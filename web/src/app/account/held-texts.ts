@@ -24,6 +24,8 @@ export class HeldTexts {
   );
   /** Whether the server holds more than has been asked for. */
   readonly more = signal(false);
+  /** The conversations whose held edits this device has been told not to wait for. */
+  readonly aside = signal<readonly string[]>([]);
 
   private readonly lasting = signal<readonly HeldText[]>([]);
   /** This tab shows their typing itself. */
@@ -36,11 +38,19 @@ export class HeldTexts {
   private readonly stop: () => void;
 
   constructor(
+    private readonly address: string,
     private readonly api: HttpApi,
     private readonly refused: RefusedTexts,
     private readonly client: Client,
   ) {
     this.stop = client.saveChanges.subscribe(() => this.noteOwnWriters());
+    addEventListener("storage", this.loadAside);
+    this.loadAside();
+  }
+
+  /** It lasts until nothing is held there. */
+  setAside(conversation: string): void {
+    this.storeAside([...this.aside.peek(), conversation]);
   }
 
   refresh(): void {
@@ -55,8 +65,27 @@ export class HeldTexts {
 
   close(): void {
     this.stop();
+    removeEventListener("storage", this.loadAside);
     this.throttle.cancel();
     clearTimeout(this.timer);
+  }
+
+  private get asideKey(): string {
+    return `lattice.1.aside.${this.address}`;
+  }
+
+  private readonly loadAside = (event?: StorageEvent): void => {
+    if (!event || event.key === this.asideKey)
+      this.aside.value = JSON.parse(localStorage.getItem(this.asideKey) ?? "[]") as string[];
+  };
+
+  private storeAside(conversations: readonly string[]): void {
+    this.aside.value = conversations;
+    try {
+      localStorage.setItem(this.asideKey, JSON.stringify(conversations));
+    } catch {
+      // Storage is full, so it holds only in this tab.
+    }
   }
 
   private noteOwnWriters(): void {
@@ -78,12 +107,15 @@ export class HeldTexts {
 
   private async ask(): Promise<void> {
     const listed: HeldText[] = [];
+    const wereAside = this.aside.peek();
     let after: string | undefined;
     for (let pages = 0; pages === 0 || (after && pages < this.pages); pages++) {
       const page = await this.api.held(after);
       listed.push(...page.held);
       after = page.next;
     }
+    const ended = wereAside.filter((id) => !after && !listed.some((it) => it.conversation === id));
+    if (ended.length > 0) this.storeAside(this.aside.peek().filter((id) => !ended.includes(id)));
     const others = listed.filter(({ writer }) => !this.ownWriters.peek().has(writer));
     const before = this.numbers;
     // Every keystroke is held for a moment, so an edit counts once it has been seen to wait.

@@ -82,7 +82,7 @@ export class Session {
       kind === "dismiss" ? this.inbox.drop(id) : this.refused.loadFromServer(),
     );
     this.refused = new RefusedTexts(this.api, store, this.errands);
-    this.held = new HeldTexts(this.api, this.refused, this.client);
+    this.held = new HeldTexts(this.address, this.api, this.refused, this.client);
     this.watch(
       () => true,
       () => {

@@ -22,8 +22,8 @@ export class TypingStatus {
   ]);
   private readonly files = computed(() =>
     uploads.value
-      .filter(({ destination }) => destination.address === this.address)
-      .map(({ destination: { conversation }, trouble }): TypingState => ({
+      .filter(({ label }) => label.address === this.address)
+      .map(({ label: { conversation }, trouble }): TypingState => ({
         ...SAVED,
         place: trouble.value ? "unadded" : "uploading",
         conversation,

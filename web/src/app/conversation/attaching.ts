@@ -1,9 +1,4 @@
-import { signal } from "@preact/signals";
 import {
-  ANCHOR_MARKER,
-  attributesOfFile,
-  type FileInfo,
-  HttpError,
   type Item,
   LINE_MARKER,
   type Message,
@@ -11,16 +6,15 @@ import {
   type Span,
   UndoHistory,
 } from "../../client";
-import type { Session } from "../account/session";
 import { historyOf, type MessageEditor } from "../editor/message-editor";
 import { isPicture } from "../files/shelf";
-import { type Destination, Upload, uploads } from "../files/uploads";
-import { isUnanswered } from "../ui/explanations";
-import { toast } from "../ui/toasts";
+import { type Arrival, type Destination, Upload, uploads } from "../files/uploads";
 import { isGone } from "./outline";
+import { OwnMessage, spanOf } from "./own-message";
 import type { Stage } from "./stage";
 
-const DELETED = "Its message has been deleted. Try again to add it as a message of its own.";
+/** By which another page finds a file's place. */
+const LETTERS_BEFORE = 24;
 
 export function chooseFiles(stage: Stage, editor: MessageEditor): void {
   const input = Object.assign(document.createElement("input"), { type: "file", multiple: true });
@@ -47,86 +41,56 @@ export function uploadToUndo(stage: Stage, message: Message): Upload | undefined
       to instanceof Attachment &&
       to.stage.current === stage &&
       to.message.id === message.id &&
-      !to.isSent.value &&
+      !to.own.isSent.value &&
       historyOf(message).endsBefore(to.turn),
   );
 }
 
 /** The place that a file was given, in its message and among the steps of undo, until it arrives. */
 class Attachment implements Destination {
-  readonly address: string;
-  readonly conversation: string;
   readonly message: Message;
-  readonly isSent = signal(false);
+  readonly own: OwnMessage;
   private readonly left: Item | undefined;
-  private readonly wasGone: boolean;
   readonly turn = UndoHistory.takeTurn();
   /** Those that were attached before it, and had not arrived by then. */
   private readonly ahead = uploads.value.map(({ destination }) => destination);
   private item: Item | undefined;
-  private hasLostMessage = false;
-  private key = newSecret();
-  /** Those that a message of its own could still answer, nearest first. */
-  private parents: number[] | undefined;
 
   constructor(
     readonly stage: Stage,
     { message, itemAtSelectionEnd }: MessageEditor,
   ) {
-    this.address = stage.author;
-    this.conversation = stage.id;
     this.message = message;
     this.left = itemAtSelectionEnd;
-    this.wasGone = isGone(message);
+    const end = message.items.visiblePositionAfter(this.left);
+    const letters = message.items.slice(Math.max(0, end - LETTERS_BEFORE), end);
+    const parents = [];
+    for (let id = message.parent; id !== 0; id = stage.document.message(id)?.parent ?? 0)
+      parents.push(id);
+    this.own = new OwnMessage({
+      address: stage.author,
+      conversation: stage.id,
+      message: message.id,
+      wasGone: isGone(message),
+      position: message.items.positionAfter(letters.at(-1)),
+      before: letters.map(({ char }) => char).join(""),
+      parents,
+      key: newSecret(),
+      isSent: false,
+    });
   }
 
-  async receive(info: FileInfo, file: File, session: Session): Promise<void> {
+  async receive(arrival: Arrival): Promise<void> {
+    const { info, file } = arrival;
+    const { own } = this;
     const { current } = this.stage;
-    const span = { text: ANCHOR_MARKER, attributes: attributesOfFile(info) };
     const target =
       current === this.stage ? this.message : current.document.message(this.message.id);
     if (isPicture(file)) current.shelf.keep(info, Promise.resolve(file));
-    if (
-      !target ||
-      !current.list ||
-      !current.canEdit() ||
-      this.hasLostMessage ||
-      this.isSent.value
-    ) {
-      await this.post(span, session);
-      toast(`${info.name} was sent as a message of its own.`);
-    } else if (isGone(target) && !this.wasGone) {
-      this.hasLostMessage = true;
-      throw new Error(DELETED);
-    } else {
-      this.insert(span, current, target);
-    }
-  }
-
-  private async post(span: Span, session: Session): Promise<void> {
-    const parents = (this.parents ??= this.survivingAncestors());
-    const wasSent = this.isSent.value;
-    this.isSent.value = true;
-    try {
-      await session.api.post(this.conversation, parents[0] ?? 0, [span], this.key);
-    } catch (error) {
-      if (isUnanswered(error)) throw error;
-      const status = error instanceof HttpError && error.status;
-      // These say nothing of an earlier try.
-      if (wasSent && (status === 401 || status === 429)) throw error;
-      this.isSent.value = false;
-      this.key = newSecret(); // A repeat would only get the same refusal.
-      if (status !== 404 || parents.shift() === undefined) throw error;
-      await this.post(span, session);
-    }
-  }
-
-  private survivingAncestors(): number[] {
-    const { document, current } = this.stage;
-    const ids = [];
-    for (let id = this.message.parent; id !== 0; id = document.message(id)?.parent ?? 0)
-      ids.push(id);
-    return ids.filter((id) => current.document.message(id));
+    if (!target || !current.list || !current.canEdit() || own.isDue)
+      await own.post(arrival, (id) => current.document.message(id) !== undefined);
+    else if (isGone(target) && !own.label.wasGone) own.offer();
+    else this.insert(spanOf(info), current, target);
   }
 
   /** The editor shows it as it does others' edits, which spare the selection and a composition. */

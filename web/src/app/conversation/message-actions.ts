@@ -84,8 +84,8 @@ export class MessageActions {
     else if (message) {
       current.actions.delete(message);
       for (const upload of uploads.value) {
-        const to = upload.destination;
-        if (to.address === current.author && to.conversation === current.id && to.message.id === id)
+        const to = upload.label;
+        if (to.address === current.author && to.conversation === current.id && to.message === id)
           upload.end();
       }
     }

@@ -4,7 +4,7 @@ import { type Conversation, hostOf } from "../../client";
 import { useSession } from "../account/session";
 import { PATIENCE_MS } from "../account/typing-status";
 import { AccountStatus, statusOf } from "../shell/account-status";
-import { HeldItems } from "../shell/held-dialog";
+import { HeldItems, SetAside } from "../shell/held-dialog";
 import { RefusedItem } from "../shell/refused-dialog";
 import { sentence } from "../ui/explanations";
 import { absencesIn, describeAbsence, useParticipantList } from "./absences";
@@ -61,6 +61,13 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       Continue on your own server
     </button>
   );
+  const held = session.held.withText.value.filter((it) => it.conversation === conversation.id);
+  // Held text from elsewhere has its own.
+  const setAside = held.length === 0 &&
+    (conversation.saveState === "held" ||
+      session.held.all.value.some((it) => it.conversation === conversation.id)) && (
+      <SetAside conversation={conversation.id} />
+    );
   const earlier = conversation.earlierTyping();
   const waiting = useLasting(earlier !== "");
   const onlyInTab = statusOf(session).place === "tab";
@@ -70,7 +77,6 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   );
   const hostName = hostOf(conversation.id);
   const refused = session.refused.all.value.filter((kept) => kept.conversation === conversation.id);
-  const held = session.held.withText.value.filter((it) => it.conversation === conversation.id);
   return (
     <div class="notices" role="status">
       {offline && (
@@ -86,7 +92,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           {conversation.awaitsTurn
             ? "Your last change of people, with what you type after it, stays on this device until the host has answered the earlier one. Only this browser can send it."
             : "You can keep typing: your server holds it and delivers it later."}{" "}
-          {isLongAway && offer}
+          {isLongAway && offer} {(isLongAway || successor) && setAside}
         </Notice>
       )}
       {!offline && catchingUp && host.state === "catchingUp" && (
@@ -101,7 +107,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
         <Notice title="This conversation is paused." kind="danger">
           Your server shows no later changes until its operator or the host has put this right.
           <small class="cause">For the operator: {sentence(host.reason)}</small>
-          {offer}
+          {offer} {setAside}
         </Notice>
       )}
       {conversation.vouched.length > 0 && (

@@ -9,6 +9,7 @@ import { describe, isUnanswered } from "../ui/explanations";
 import { fullTime } from "../ui/times";
 import { absencesIn, isPresent } from "./absences";
 import { parseAddresses } from "./addresses";
+import { bringAlong } from "./bringing";
 import { PeopleField } from "./people-field";
 import { SuccessorBanner } from "./successors";
 import { useLive } from "./use-changes";
@@ -94,16 +95,26 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
     setError(error);
     if (error || isBusy) return;
     setBusy(true);
-    create(addresses).then(
-      (successor) => {
-        closeDialog();
-        navigate({ conversation: successor });
-      },
-      (failure: unknown) => {
-        setBusy(false);
-        setError(describe(failure));
-      },
-    );
+    const brought = field("bring") ? leftOut : "";
+    const bring = async (successor: string) => {
+      const request = JSON.stringify([successor, brought]);
+      names.set(request, names.get(request) ?? client.newName());
+      await bringAlong(api, { from: id, to: successor }, brought, names.get(request));
+      held.setAside(id);
+      return successor;
+    };
+    create(addresses)
+      .then((successor) => (brought ? bring(successor) : successor))
+      .then(
+        (successor) => {
+          closeDialog();
+          navigate({ conversation: successor });
+        },
+        (failure: unknown) => {
+          setBusy(false);
+          setError(describe(failure));
+        },
+      );
   };
 
   return (
@@ -119,12 +130,6 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
             Your copy may lack later edits from {hostOf(id)}.
             {lastMs > 0 && ` Its last message changed on ${fullTime(lastMs)}.`}
           </p>
-        )}
-        {(saveState !== "saved" || heldHere.length > 0) && (
-          <div class="notice warning">
-            Your edits that are not saved yet are left out.
-            <KeptText text={leftOut} />
-          </div>
         )}
         {present.length > 0 && (
           <div class="group-members">
@@ -146,6 +151,17 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
           isIn={(address) => roles.has(address)}
           initial={newcomers}
         />
+        {(saveState !== "saved" || heldHere.length > 0) && (
+          <div class="notice warning">
+            Your edits that are not saved yet are left out.
+            <KeptText conversation={id} text={leftOut} />
+            {leftOut && (
+              <label class="choice">
+                <input type="checkbox" name="bring" value="1" /> Add this as a message at the end
+              </label>
+            )}
+          </div>
+        )}
       </DialogForm>
     </Dialog>
   );

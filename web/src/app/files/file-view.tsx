@@ -36,7 +36,15 @@ export function troubleOf(error: unknown): string {
   return error instanceof HttpError ? sentence(error.message) : describe(error);
 }
 
-function Chip({ file, shelf, note }: Props & { note?: string }) {
+export function Chip({
+  file,
+  shelf,
+  note,
+}: {
+  file: FileInfo;
+  shelf: Pick<Shelf, "bytes">;
+  note?: string;
+}) {
   const [loaded, setLoaded] = useState<number>();
   const download = () => {
     if (loaded !== undefined) return;

@@ -4,7 +4,10 @@ import { hrefOf, route } from "../shell/route";
 import { IconButton } from "../ui/controls";
 import { type Upload, uploads } from "./uploads";
 
-/** All of this tab's, whoever is signed in, since closing it would lose them. */
+const STORED = "It stays on this device, and is sent when your server answers.";
+const UNSTORED = "Keep this tab open. It is sent when your server answers.";
+
+/** All of this tab's, whoever is signed in. */
 export function UploadList({ session }: { session?: Session }) {
   return (
     <div class="uploads" role="status">
@@ -16,11 +19,11 @@ export function UploadList({ session }: { session?: Session }) {
 }
 
 function UploadRow({ upload, session }: { upload: Upload; session: Session | undefined }) {
-  const { address, conversation } = upload.destination;
+  const { address, conversation } = upload.label;
   const isOwn = session?.address === address;
   const { name, size } = upload.file;
   const trouble = upload.trouble.value;
-  const isSent = upload.destination.isSent.value;
+  const { isSent, willRetry } = upload;
   return (
     <div class={trouble ? "notice danger" : "notice"}>
       <span>
@@ -31,6 +34,7 @@ function UploadRow({ upload, session }: { upload: Upload; session: Session | und
           </>
         )}
         {trouble && `${isSent ? "may or may not have been" : "was not"} added. ${trouble}`}
+        {trouble && willRetry && ` ${upload.isStored.value ? STORED : UNSTORED}`}
       </span>
       {!trouble && (
         <progress value={upload.sentBytes.value} max={size || 1} aria-label={`Uploading ${name}`} />

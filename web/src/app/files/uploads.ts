@@ -1,17 +1,17 @@
 // A file goes to the server first, and only then into its message, so no item names missing bytes.
-import { type ReadonlySignal, signal } from "@preact/signals";
-import {
-  type FileInfo,
-  HttpError,
-  type Message,
-  MOST_FILE_BYTES,
-  safeFileName,
-  type Sender,
-} from "../../client";
+import { signal } from "@preact/signals";
+import { type FileInfo, HttpError, MOST_FILE_BYTES, safeFileName } from "../../client";
 import type { Session } from "../account/session";
+import type { OwnMessage } from "../conversation/own-message";
+import { isPassing } from "../ui/explanations";
 import { troubleOf } from "./file-view";
+import { KeptFile, type Label } from "./kept-files";
 import { sizeLabel } from "./saving";
-import { isPicture } from "./shelf";
+import { sendWithProgress, shapeOf } from "./sending";
+
+/** A try may send 100 MiB, so without a sign that the server is back they are rare. */
+const FIRST_PAUSE_MS = 60_000;
+const LONGEST_PAUSE_MS = 900_000;
 
 /** Those of this tab that are under way, or have failed. */
 export const uploads = signal<readonly Upload[]>([]);
@@ -20,28 +20,63 @@ addEventListener("beforeunload", (event) => {
   if (uploads.value.length > 0) event.preventDefault();
 });
 
-/** Where a file goes once the server has its bytes. */
+/** A file whose bytes the server has. */
+export interface Arrival {
+  readonly info: FileInfo;
+  readonly file: File;
+  readonly kept: KeptFile | undefined;
+  readonly session: Session;
+  readonly cancelled: AbortSignal;
+}
+
+/** Where a file goes then. */
 export interface Destination {
-  /** The account that attached it. */
-  readonly address: string;
-  readonly conversation: string;
-  readonly message: Message;
-  /** Whether the server may have its message, so that it is too late to cancel. */
-  readonly isSent: ReadonlySignal<boolean>;
-  receive(info: FileInfo, file: File, session: Session): Promise<void>;
+  readonly own: OwnMessage;
+  receive(arrival: Arrival): Promise<void>;
+}
+
+/** For when the server may be back. */
+export async function retryUploads(session: Session): Promise<void> {
+  const own = uploads.value.filter(({ label }) => label.address === session.address);
+  for (const upload of own) await upload.retry(session);
 }
 
 /** It outlives a sign-in, and can be tried again under the next. */
 export class Upload {
   readonly sentBytes = signal(0);
   readonly trouble = signal<string | undefined>(undefined);
+  /** Whether the device's disk has it. */
+  readonly isStored = signal(false);
+  /** Whether its trouble is one that passes, so that it is tried again unasked. */
+  willRetry = false;
   private readonly cancelling = new AbortController();
+  /** Whether the server has come back since this try began. */
+  private hasNewChance = false;
+  private pauseMs = FIRST_PAUSE_MS;
+  private timer: ReturnType<typeof setTimeout> | undefined;
 
+  /** `kept` is given for one that is on the disk already. */
   constructor(
     readonly file: File,
     readonly destination: Destination,
+    private readonly kept?: KeptFile,
   ) {
+    this.isStored.value = kept !== undefined;
+    if (!kept && !this.isTooLarge) {
+      const { kept, isStored } = KeptFile.add(file, this.label);
+      this.kept = kept;
+      void isStored.then((it) => (this.isStored.value = it));
+    }
     uploads.value = [...uploads.value, this];
+  }
+
+  get label(): Label {
+    return this.destination.own.label;
+  }
+
+  /** Whether the server may have its message, so that it is too late to cancel. */
+  get isSent(): boolean {
+    return this.destination.own.isSent.value;
   }
 
   get isTooLarge(): boolean {
@@ -49,48 +84,47 @@ export class Upload {
   }
 
   async run(session: Session): Promise<void> {
-    const { destination, file } = this;
+    const { destination, file, kept } = this;
+    const cancelled = this.cancelling.signal;
+    clearTimeout(this.timer);
+    this.willRetry = this.hasNewChance = false;
     this.trouble.value = undefined;
     try {
       if (this.isTooLarge) throw new Error(`A file is at most ${sizeLabel(MOST_FILE_BYTES)}.`);
       await checkReadable(file);
       const name = safeFileName(file.name);
-      const digest = await session.api.addFile(destination.conversation, name, file, this.send);
+      const send = sendWithProgress(file, cancelled, (bytes) => (this.sentBytes.value = bytes));
+      const digest = await session.api.addFile(this.label.conversation, name, file, send);
       const shape = await shapeOf(file);
-      this.cancelling.signal.throwIfAborted();
+      cancelled.throwIfAborted();
       const info = { digest, name, type: file.type, size: file.size, ...shape };
-      await destination.receive(info, file, session);
-      this.end();
+      await destination.receive({ info, file, kept, session, cancelled });
+      // The disk keeps the file until it has the edit that names it.
+      this.end(session.store.written());
     } catch (error) {
-      this.trouble.value = explain(error);
+      if (!cancelled.aborted) this.fail(error, session);
     }
   }
 
-  end(): void {
-    this.cancelling.abort();
-    uploads.value = uploads.value.filter((it) => it !== this);
+  async retry(session: Session): Promise<void> {
+    this.hasNewChance = true;
+    if (this.willRetry) await this.run(session);
   }
 
-  /** `fetch` does not say how much of a body has gone. */
-  private readonly send: Sender = (url, headers, timeout, moved) =>
-    new Promise((resolve, reject) => {
-      const ending = AbortSignal.any([timeout, this.cancelling.signal]);
-      ending.throwIfAborted();
-      const request = new XMLHttpRequest();
-      ending.addEventListener("abort", () => request.abort());
-      request.upload.onprogress = ({ loaded }) => {
-        this.sentBytes.value = loaded;
-        moved();
-      };
-      request.onloadend = () => {
-        const { status, responseText } = request;
-        if (status > 0) resolve(new Response(responseText, { status }));
-        else reject(new Error("The upload was cut off."));
-      };
-      request.open("POST", url);
-      headers.forEach((value, name) => request.setRequestHeader(name, value));
-      request.send(this.file);
-    });
+  end(droppable = Promise.resolve()): void {
+    this.willRetry = false;
+    this.cancelling.abort();
+    uploads.value = uploads.value.filter((it) => it !== this);
+    void droppable.then(() => this.kept?.drop());
+  }
+
+  private fail(error: unknown, session: Session): void {
+    this.willRetry = error instanceof HttpError && isPassing(error);
+    this.trouble.value = explain(error);
+    const retry = () => session.client.state === "connected" && void this.retry(session);
+    this.timer = setTimeout(retry, this.hasNewChance ? 0 : this.pauseMs);
+    this.pauseMs = Math.min(2 * this.pauseMs, LONGEST_PAUSE_MS);
+  }
 }
 
 function explain(error: unknown): string {
@@ -107,13 +141,4 @@ async function checkReadable(file: File): Promise<void> {
     throw new Error("It cannot be read. If it is a folder, make a zip file of it first.");
   });
   await reader.cancel();
-}
-
-async function shapeOf(file: File): Promise<{ width: number; height: number }> {
-  const picture = isPicture(file)
-    ? await createImageBitmap(file).catch(() => undefined)
-    : undefined;
-  const shape = { width: picture?.width ?? 0, height: picture?.height ?? 0 };
-  picture?.close();
-  return shape;
 }

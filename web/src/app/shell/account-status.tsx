@@ -16,7 +16,11 @@ export function statusOf({ typing, held, refused }: Session, open?: string): Sho
     ...all.filter(({ conversation }) => conversation === open),
     ...all,
   ];
-  const states = openFirst([...typing.all.value, ...held.states.value]);
+  const isAside = ({ place, unsent, conversation = "" }: TypingState) =>
+    place === "held" && !unsent && conversation !== open && held.aside.value.includes(conversation);
+  const states = openFirst([...typing.all.value, ...held.states.value]).filter(
+    (it) => !isAside(it),
+  );
   const worst = worstOf(states.filter(({ place }) => place !== "unadded"));
   // Only this asks for something to be done at once.
   if (worst.place === "tab") return worst;
@@ -43,7 +47,7 @@ function describe({ place, moving, conversation, inAnotherTab }: Shown, own: str
       "On this device",
       "Your edits are on this device’s disk, and will be sent as soon as possible.",
     ],
-    uploading: [CloudUpload, "Uploading…", "A file is on its way. Keep its tab open."],
+    uploading: [CloudUpload, "Uploading…", "A file is on its way to your server."],
     unadded: [TriangleAlert, "Not all saved", "A file was not added. Its tab says why."],
     tab: [
       TriangleAlert,

@@ -5,6 +5,7 @@ import { accounts, currentAddress } from "../account/accounts";
 import { Session, SessionContext } from "../account/session";
 import { homecoming } from "../account/sign-on";
 import { ConversationPage } from "../conversation/conversation-page";
+import { keepSendingFiles } from "../conversation/left-files";
 import { PlaybackPage } from "../conversation/playback-page";
 import { UploadList } from "../files/upload-list";
 import { closeDialog, DialogOutlet, openDialog } from "../ui/dialog";
@@ -42,6 +43,7 @@ function SignedIn({ credentials }: { credentials: Credentials }) {
       );
     };
   }, []);
+  useEffect(() => session && keepSendingFiles(session), [session]);
 
   if (error)
     return (

@@ -14,8 +14,27 @@ export function HeldItems({ conversation, held }: { conversation: string; held: 
         <b>What you wrote elsewhere is not saved yet.</b> Your server holds it, and delivers it once{" "}
         {hostOf(conversation)} answers.
       </p>
-      <KeptText text={text} />
+      <KeptText conversation={conversation} text={text}>
+        <SetAside conversation={conversation} />
+      </KeptText>
     </section>
+  );
+}
+
+/** For edits that are held for a host which may never return. */
+export function SetAside({ conversation }: { conversation: string }) {
+  const { held } = useSession();
+  if (held.aside.value.includes(conversation))
+    return <span class="note">Set aside: the status of other conversations ignores it.</span>;
+  return (
+    <button
+      type="button"
+      class="button"
+      title="It stays held, and no longer counts in the status of other conversations."
+      onClick={() => held.setAside(conversation)}
+    >
+      Set aside
+    </button>
   );
 }
 

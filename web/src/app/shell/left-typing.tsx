@@ -4,6 +4,7 @@ import { accounts, switchTo } from "../account/accounts";
 import { addressesWithDatabases, openDatabase } from "../account/device-database";
 import { DeviceStore } from "../account/device-store";
 import { Tabs } from "../account/tabs";
+import { KeptFile } from "../files/kept-files";
 import { copyText } from "../ui/toasts";
 import { navigate } from "./route";
 
@@ -12,7 +13,11 @@ const CHECK_MS = 2000;
 async function hasLeftTyping(address: string): Promise<boolean> {
   const db = await openDatabase(address);
   try {
-    const kept = await Promise.all([db.count("unsaved"), db.count("refused")]);
+    const kept = await Promise.all([
+      db.count("unsaved"),
+      db.count("refused"),
+      KeptFile.hasAny(address),
+    ]);
     return kept.some(Boolean) && (await Tabs.living(db.name)).length === 0;
   } finally {
     db.close();

@@ -31,7 +31,7 @@ export function RefusedItem({ kept }: { kept: Refused }) {
         <b>{text ? "This text was not saved." : "These changes were not saved."}</b>{" "}
         {explainRefusal(kept.reason)}
       </p>
-      <KeptText text={text} below={changes}>
+      <KeptText conversation={kept.conversation} text={text} below={changes}>
         <time class="note">{messageTime(kept.timeMs)}</time>
         <button
           class={sure ? "button danger" : "button"}

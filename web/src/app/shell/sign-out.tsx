@@ -1,6 +1,7 @@
 import type { Session } from "../account/session";
 import { askAfreshNextTime } from "../account/sign-on";
 import { worstOf } from "../account/typing-state";
+import { uploads } from "../files/uploads";
 import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";
 import { copyText } from "../ui/toasts";
 import { navigate } from "./route";
@@ -62,8 +63,10 @@ function SignOutDialog({ session }: { session: Session }) {
         )}
         {hasFiles(session) && (
           <p>
-            A file has not been added yet. It is lost unless you keep its tab open, sign in there
-            again and try again.
+            A file has not been added yet.{" "}
+            {uploads.value.every(({ isStored }) => isStored.value)
+              ? "It stays on this device, and can be sent when you sign in here again."
+              : "It is lost unless you keep its tab open, sign in there again and try again."}
           </p>
         )}
         {!unsent && !hasRefused && !hasFiles(session) && (
