@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Where some traced samples waited.
  *
  * @param limit the relay's delay and mean jitter on each one's way, and its commits at the quickest
- * @param clean those that met no lagging part of the rig; null if all did
+ * @param clean without those that met a lagging part of the rig, unless they mostly waited for real
+ *     nodes; null if none is left
  * @param inRealNodes of all, counting only the parts that ended in a real node
  * @param typical the mean of those from the 40th to the 60th percentile
  * @param slowest the mean of the slowest 1%
@@ -49,7 +50,10 @@ public record Breakdown(
   /** Of at least one. */
   static Breakdown of(List<Journey> journeys, Run run) {
     var whole = new Weighted(journeys, Journey::micros);
-    List<Journey> clean = journeys.stream().filter(journey -> !run.lag().met(journey)).toList();
+    List<Journey> clean =
+        journeys.stream()
+            .filter(journey -> journey.waitedForRealNodes() || !run.lag().met(journey))
+            .toList();
     return new Breakdown(
         Spread.of(journeys, Journey::micros),
         Spread.of(

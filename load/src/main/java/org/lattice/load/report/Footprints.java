@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,19 +36,24 @@ final class Footprints {
   /** Of the client at which the walk begins. */
   record Viewer(int domain, int address, Site site, long micros) {}
 
+  /** {@code slackMicros} is how far two processes' clocks may differ. */
+  record Run(long slackMicros, IntPredicate realDomains) {
+    Site nodesOf(int domain) {
+      return Site.nodesOf(domain, realDomains.test(domain));
+    }
+  }
+
   private record Stop(Wait kind, Site site, long micros) {}
 
   private final ListMultimap<Probe, Print> prints;
   private final TracedDelta delta;
-  private final long slackMicros;
+  private final Run run;
   private final ArrayDeque<Stop> stops = new ArrayDeque<>();
 
-  /** {@code slackMicros} is how far two processes' clocks may differ. */
-  Footprints(
-      ListMultimap<Probe, Print> prints, TracedDelta delta, long slackMicros, Viewer viewer) {
+  Footprints(ListMultimap<Probe, Print> prints, TracedDelta delta, Run run, Viewer viewer) {
     this.prints = prints;
     this.delta = delta;
-    this.slackMicros = slackMicros;
+    this.run = run;
     stops.add(new Stop(Wait.TO_CLIENT, viewer.site(), viewer.micros()));
     Print shown = backToShard(viewer);
     if (viewer.domain() == delta.host()) {
@@ -72,9 +78,9 @@ final class Footprints {
       all.add(new Stop(Wait.CLIENT, typist, sent.getFirst()));
       sent.stream()
           .skip(1)
-          .filter(micros -> micros <= stops.getFirst().micros() + slackMicros)
+          .filter(micros -> micros <= stops.getFirst().micros() + run.slackMicros())
           .max(Long::compare)
-          .ifPresent(micros -> all.add(new Stop(Wait.RESENT, typist, micros)));
+          .ifPresent(micros -> all.add(new Stop(Wait.RESENT, run.nodesOf(delta.domain()), micros)));
     }
     all.addAll(stops);
     var legs = new ArrayList<Leg>(all.size());
@@ -96,8 +102,8 @@ final class Footprints {
         last(
             Wait.WRITE, Probe.WRITTEN, domain, print -> print.mark().subject() == viewer.address());
     if (written == null) {
-      Stop end = stops.remove();
-      stops.add(new Stop(Wait.NOT_LIVE, end.site(), end.micros()));
+      stops.clear();
+      stops.add(new Stop(Wait.NOT_LIVE, run.nodesOf(domain), viewer.micros()));
       return first(Wait.SHOW, Probe.SHOWN, domain);
     }
     Print passed = last(Wait.TO_VIEWERS_GATEWAY, Probe.AT_GATEWAY, domain, written::isOnLoopOf);
@@ -164,7 +170,7 @@ final class Footprints {
   }
 
   private Stream<Print> before(Probe probe, int domain, Predicate<Print> fits) {
-    long latest = stops.getFirst().micros() + slackMicros;
+    long latest = stops.getFirst().micros() + run.slackMicros();
     int subject = subject(domain);
     return prints.get(probe).stream()
         .filter(print -> print.mark().domain() == subject && print.mark().micros() <= latest)

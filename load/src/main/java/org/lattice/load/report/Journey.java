@@ -38,6 +38,11 @@ record Journey(
     return legs.getLast().toMicros() - scheduledMicros;
   }
 
+  /** Whether they account for most of what it took beyond the relay's delay. */
+  boolean waitedForRealNodes() {
+    return 2 * microsInRealNodes() > micros() - relayMicros;
+  }
+
   long microsInRealNodes() {
     return legs.stream().filter(leg -> leg.site().real()).mapToLong(Leg::micros).sum();
   }

@@ -23,12 +23,12 @@ final class Journeys {
   private record Seen(TracedDelta delta, Site worker) {}
 
   private final Scenario scenario;
-  private final long slackMicros;
+  private final Footprints.Run run;
   private final List<Journey> journeys = new ArrayList<>();
 
   private Journeys(Scenario scenario, long slackMicros) {
     this.scenario = scenario;
-    this.slackMicros = slackMicros;
+    this.run = new Footprints.Run(slackMicros, scenario.domains().focus()::isReal);
   }
 
   /** {@code slackMicros} is how far two processes' clocks may differ. */
@@ -90,7 +90,7 @@ final class Journeys {
     TracedDelta delta = typist.delta();
     var viewer =
         new Footprints.Viewer(arrival.domain(), arrival.viewer(), worker, arrival.micros());
-    var footprints = new Footprints(prints, delta, slackMicros, viewer);
+    var footprints = new Footprints(prints, delta, run, viewer);
     long relayMicros =
         crossingMicros(delta.domain(), delta.host())
             + crossingMicros(delta.host(), arrival.domain());

@@ -36,7 +36,7 @@ public final class Markdown {
   private void introduction(Report report) {
     paragraph("## Where the time went");
     paragraph(
-        "Times are milliseconds. *Traced* samples were followed through every process, and their"
+        "Times are milliseconds, and a sample that mostly waited for real nodes is never left out. *Traced* samples were followed through every process, and their"
             + " parts add up to the whole. The *limit* is the relay's delay and mean jitter on each"
             + " one's way, and %.1f ms for each commit, as the quickest 1%% took. Every clock was"
             + " within %.2f ms of the run's.",

@@ -47,6 +47,13 @@ final class BreakdownTest {
     assertThat(waits.inRealNodes()).isEqualTo(new Spread(2, 10, 3000));
   }
 
+  @Test
+  void keepsOneThatMostlyWaitedForARealNodeThoughTheRigLaggedToo() {
+    add(4000, 1, 1500, 20);
+
+    assertThat(breakdown(Map.of("worker-0", 5L)).clean()).isEqualTo(new Spread(1, 1520, 1520));
+  }
+
   private Breakdown breakdown(Map<String, Long> lagged) {
     var lag = new RigLag(ImmutableSetMultimap.copyOf(lagged.entrySet()));
     return Breakdown.of(journeys, new Breakdown.Run(lag, 2000, true));

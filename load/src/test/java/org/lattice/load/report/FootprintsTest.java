@@ -73,10 +73,10 @@ final class FootprintsTest {
     assertThat(walk(1, 3000, 1, 900, 2898))
         .containsExactly(
             "CLIENT 1 worker-0",
-            "RESENT 899 worker-0",
+            "RESENT 899 domain 1",
             "TO_GATEWAY 2 d1-node1",
             "SHOW 88 d1-node1",
-            "NOT_LIVE 2010 worker-0");
+            "NOT_LIVE 2010 domain 1");
   }
 
   @Test
@@ -97,7 +97,7 @@ final class FootprintsTest {
     List<Long> sent = LongStream.of(sentMs).mapToObj(ms -> 1000 * ms).toList();
     var delta = new TracedDelta(1, 0, 1, 0, 0, List.of(0L), sent, List.of(), List.of());
     var viewer = new Footprints.Viewer(viewersDomain, VIEWER, WORKER, 1000 * arrivedMs);
-    return new Footprints(prints, delta, 1000, viewer)
+    return new Footprints(prints, delta, new Footprints.Run(1000, _ -> true), viewer)
         .legs(0, WORKER).stream()
             .map(leg -> leg.kind() + " " + leg.micros() / 1000 + " " + leg.site().process())
             .toList();
