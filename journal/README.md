@@ -61,6 +61,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Three times for an entry](three-times-for-an-entry.md) | |
 | [Cursors are mapped where they are shown](cursors-mapped-where-shown.md) | |
 | [Cursors in frames that go anyway](cursors-in-frames-that-go-anyway.md) | |
+| [News that the page paces](news-that-the-page-paces.md) | |
 
 ## Links and catching up
 

@@ -36,6 +36,8 @@ export interface InboxEntry extends Attention {
   readonly version: number;
   readonly unread: number;
   readonly updatedMs: number;
+  /** The inbox has the highest first. A node of 0.5.0 does not say. */
+  readonly recency?: number;
   /** Only the first few of a large conversation. */
   readonly participants: readonly { readonly address: string; readonly status?: Absence }[];
   /** Whether this account was added, and has neither read it nor written in it. */
@@ -267,6 +269,11 @@ export class HttpApi {
       after = page.next ?? undefined;
     } while (after && entries.size < limit && wanted());
     return { conversations: [...entries.values()], next: after, partial };
+  }
+
+  /** A conversation's entry in the inbox, archived or not. */
+  entry(conversation: string): Promise<InboxEntry> {
+    return this.json(`conversations/${conversation}/entry`);
   }
 
   /** A conversation's entry, however far down the inbox it is, unless all of it has been read. */

@@ -12,7 +12,7 @@ test("the inbox gets a conversation that came while it could not be loaded", asy
   const earlier = await startConversation([BOB]);
   const bob = await Person.arrive(BOB);
   await rowOf(bob, earlier.id).waitFor();
-  const recover = await answer503(bob.page, /\/conversations\?/);
+  const recover = await answer503(bob.page, /\/conversations\?|\/entry$/);
   const later = await startConversation([BOB]);
   await bob.reads("This list may be out of date");
   await recover();
@@ -39,7 +39,7 @@ test("a mention outside the list is told, though it could not be asked for at fi
   await rowOf(bob, alice.id).waitFor();
   await bob.page.getByLabel("Search", { exact: true }).fill("zzyzx");
   await rowOf(bob, alice.id).waitFor({ state: "detached" });
-  const recover = await answer503(bob.page, /\/attention$|mentioned=true/);
+  const recover = await answer503(bob.page, /\/conversations\?|\/entry$/);
   await mention(alice, BOB);
   const title = alice.document?.attributes.get("title")?.slice(0, 20);
   // A toast does not stay for long.

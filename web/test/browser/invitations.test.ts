@@ -278,6 +278,11 @@ test("a private reply that is listed without its parent takes no outsiders", asy
     const conversations = page.conversations.map((it) => ({ ...it, version: 2, parent: null }));
     await route.fulfill({ json: { ...page, conversations } });
   });
+  await bob.page.route(/\/entry$/, async (route) => {
+    const response = await route.fetch();
+    const entry = (await response.json()) as InboxEntry;
+    await route.fulfill({ response, json: { ...entry, version: 2, parent: null } });
+  });
   await bob.choose(0, "Reply privately");
   await bob.button("Start private reply").click();
   await expect.poll(() => bob.conversation).not.toBe(conversation.id);

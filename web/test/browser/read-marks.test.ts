@@ -17,7 +17,11 @@ test("a read mark that could not be sent is sent again, even once its conversati
     await route.fulfill({ status: 500, json: {} });
     failures++;
   });
+  // The first mark of a visit is a call.
+  await bob.page.evaluate(() => (location.hash = "#/"));
+  await bob.message(0).waitFor({ state: "detached" });
   await aliceTypes(4, "!");
+  await bob.page.evaluate((id) => (location.hash = `#/${id}`), alice.id);
   await expect.poll(() => failures).toBeGreaterThan(0);
   await bob.page.evaluate(() => (location.hash = "#/"));
   await bob.message(0).waitFor({ state: "detached" });

@@ -1,7 +1,8 @@
 // The page against what the server says of people, and of the conversation itself.
 import { expect, test } from "vitest";
+import { HttpApi } from "../../src/client";
 import { Closed_Cause } from "../../src/client/generated/lattice/client_pb";
-import { BOB, join, saved, startConversation } from "../support/federation";
+import { BOB, credentialsOf, homeOf, join, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 
@@ -54,7 +55,8 @@ test("reading is marked again in a history that replaces the one on the screen",
   await aliceTypes(4, "!");
   await saved(alice);
   const latest = () => marks.filter((it) => it.includes(`:${alice.version}}`)).length;
-  await expect.poll(latest).toBeGreaterThan(0);
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  await expect.poll(async () => (await api.entry(alice.id)).readVersion).toBe(alice.version);
   const before = latest();
   bob.hear({ case: "closed", value: { conversation: alice.id, cause: Closed_Cause.DIVERGED } });
   await expect.poll(latest).toBeGreaterThan(before);

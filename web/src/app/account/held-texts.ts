@@ -1,5 +1,5 @@
 import { computed, signal } from "@preact/signals";
-import type { Client, HeldText, HttpApi } from "../../client";
+import type { Client, HeldText, HttpApi, InboxNews } from "../../client";
 import { Throttle } from "../ui/throttle";
 import type { RefusedTexts } from "./refused-texts";
 import type { TypingState } from "./typing-state";
@@ -57,6 +57,19 @@ export class HeldTexts {
     this.throttle.request();
   }
 
+  /** A tab with edits of its own there expects them to be held, and so is in no hurry. */
+  hear({ conversation, held }: InboxNews): void {
+    const isExpected = this.client.waits().some((wait) => wait.conversation === conversation);
+    if (held && !isExpected) this.refresh();
+    else if (held) this.timer ??= setTimeout(() => this.refresh(), RECHECK_MS);
+    this.noteChange(conversation);
+  }
+
+  /** What was held there may have been saved. */
+  noteChange(id: string): void {
+    if (this.all.peek().some(({ conversation }) => conversation === id)) this.refresh();
+  }
+
   showMore(): void {
     this.pages++;
     this.numbers = undefined;
@@ -101,6 +114,7 @@ export class HeldTexts {
       () => false,
     );
     clearTimeout(this.timer);
+    this.timer = undefined;
     if (!answered || this.all.peek().length > 0)
       this.timer = setTimeout(() => this.refresh(), RECHECK_MS);
   }

@@ -1,11 +1,18 @@
-import { computed, signal } from "@preact/signals";
-import { type Choices, type HttpApi, type InboxEntry, Listeners } from "../../client";
+import { batch, signal } from "@preact/signals";
+import {
+  type Choices,
+  type HttpApi,
+  type InboxEntry,
+  type InboxPage,
+  Listeners,
+} from "../../client";
 import { describe } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 
 const PAGE_SIZE = 40;
 const REFRESH_GAP_MS = 500;
-const UNLISTED_GAP_MS = 3000;
+/** For more, one list is cheaper. */
+const MOST_ASKED_SINGLY = 20;
 const MAX_UNREAD = 1000;
 
 const FILTERS = {
@@ -34,11 +41,11 @@ export function isUnread(entry: InboxEntry): boolean {
   return entry.markedUnread === true || entry.mention !== undefined || (hasNews && !entry.muted);
 }
 
-/** The list of conversations, or of those that match a search, kept up to date. */
+/** The list of conversations, or of those that match a search. It loads only the entries that change. */
 export class Inbox {
   readonly query = signal("");
   readonly tab = signal<InboxTab>("All");
-  /** Fires with each new view's entries. */
+  /** Fires with the entries that have been loaded, listed or not. */
   readonly loads = new Listeners<readonly InboxEntry[]>();
   /** Marked as unread here, and not opened since. A late read mark must not undo that. */
   readonly keptUnread = new Set<string>();
@@ -48,28 +55,21 @@ export class Inbox {
   readonly view = signal<InboxView | undefined>(undefined);
   readonly error = signal<string | undefined>(undefined);
   /** The ids of the unread conversations, listed or not. */
-  readonly unread = computed(() => {
-    const ids = new Set(this.allUnread.value);
-    for (const entry of this.view.value?.entries ?? []) {
-      if (isUnread(entry)) ids.add(entry.id);
-      else ids.delete(entry.id);
-    }
-    return ids;
-  });
-  /** Less fresh than the view. It is asked for only while the view does not show everything. */
-  private readonly allUnread = signal<readonly string[]>([]);
-  /** The list as it is without a search or a filter. With one it is less fresh than the view. */
-  private latest: readonly InboxEntry[] = [];
-  private readonly unlisted = new Throttle(UNLISTED_GAP_MS, () => this.loadUnlisted());
+  readonly unread = signal<ReadonlySet<string>>(new Set());
+  /** The list as it is without a search or a filter. */
+  private latest: InboxPage = { conversations: [] };
+  /** The entries that are to be loaded again. */
+  private stale: Set<string> | "all" = "all";
   private pages = 1;
-  private readonly throttle = new Throttle(REFRESH_GAP_MS, () => this.load());
+  private readonly listing = new Throttle(REFRESH_GAP_MS, () => this.load());
+  private readonly searching = new Throttle(REFRESH_GAP_MS, () => this.loadNarrowed());
 
   constructor(private readonly api: HttpApi) {}
 
   search(query: string): void {
     this.query.value = query;
     this.pages = 1;
-    this.refresh();
+    this.refreshView();
   }
 
   show(tab: InboxTab): void {
@@ -82,7 +82,7 @@ export class Inbox {
     const marking = this.api.markRead(id, version);
     this.marking.set(id, marking);
     await marking.finally(() => this.marking.delete(id));
-    this.refresh();
+    this.reload(id);
   }
 
   /** `version` is the last that the person can have seen. */
@@ -93,23 +93,43 @@ export class Inbox {
       if (choices.markedUnread) this.keptUnread.delete(id);
       throw error;
     });
-    this.refresh();
+    this.reload(id);
   }
 
   showMore(): void {
     this.pages++;
-    this.refresh();
+    this.refreshView();
   }
 
+  /** Loads everything again, after a time in which changes went unheard. */
   refresh(): void {
-    this.throttle.request();
+    this.stale = "all";
+    this.listing.request();
+  }
+
+  reload(id: string): void {
+    if (this.stale !== "all") this.stale.add(id);
+    this.listing.request();
+  }
+
+  /** Puts a listed conversation on top, with what its open document shows. */
+  advance(id: string, change: Partial<InboxEntry>): void {
+    const entry = this.listed(id);
+    const recency = this.latest.conversations[0]?.recency;
+    if (entry) this.showLatest([{ ...entry, ...change, recency }, ...this.others([id])]);
   }
 
   /** Takes a conversation that was left out of the list, without waiting for the server. */
   drop(id: string): void {
     const view = this.view.value;
     this.view.value = view && { ...view, entries: view.entries.filter((entry) => entry.id !== id) };
-    this.allUnread.value = this.allUnread.value.filter((other) => other !== id);
+    this.latest = { ...this.latest, conversations: this.others([id]) };
+    this.unread.value = new Set([...this.unread.value].filter((other) => other !== id));
+  }
+
+  /** In the list as it is without a search or a filter. */
+  listed(id: string): InboxEntry | undefined {
+    return this.latest.conversations.find((entry) => entry.id === id);
   }
 
   entry(id: string): InboxEntry | undefined {
@@ -118,12 +138,14 @@ export class Inbox {
 
   /** The ids of the latest conversations with this title. */
   titled(title: string): string[] {
-    return this.latest.filter((entry) => (entry.title ?? "") === title).map(({ id }) => id);
+    return this.latest.conversations
+      .filter((entry) => (entry.title ?? "") === title)
+      .map(({ id }) => id);
   }
 
   /** Those whom the list, searched or not, has in a conversation. They may not be everyone. */
   participantsOf(id: string): string[] | undefined {
-    const entry = this.entry(id) ?? this.latest.find((it) => it.id === id);
+    const entry = this.entry(id) ?? this.listed(id);
     return entry?.participants.map(({ address }) => address);
   }
 
@@ -133,15 +155,15 @@ export class Inbox {
     // The list may be older than what is shown, as after an outage.
     const isKnown = listed && (listed.unread > 0 || listed.version >= shownVersion);
     if (isKnown) return listed.unread > 0 ? listed.readVersion : undefined;
-    const entry = await this.askFor(id);
-    return entry && entry.readVersion < shownVersion ? entry.readVersion : undefined;
+    const entry = await this.api.attention(id);
+    return entry.readVersion < shownVersion ? entry.readVersion : undefined;
   }
 
   /** The last unread mention, by a source that is no older than what is shown. */
   async mentionIn(id: string, shownVersion: number): Promise<InboxEntry["mention"]> {
     const listed = this.entry(id);
     if (listed && listed.version >= shownVersion) return listed.mention;
-    return (await this.askFor(id))?.mention;
+    return (await this.api.attention(id)).mention;
   }
 
   /** The people in the conversations that are listed, the latest first. */
@@ -152,60 +174,104 @@ export class Inbox {
   }
 
   close(): void {
-    this.throttle.cancel();
-    this.unlisted.cancel();
+    this.listing.cancel();
+    this.searching.cancel();
   }
 
   private get isNarrowed(): boolean {
     return this.query.peek().trim() !== "" || this.tab.peek() !== "All";
   }
 
-  /** During an upgrade, a node of 0.3.0 has only the list. */
-  private askFor(id: string) {
-    return this.api.attention(id).catch(() => this.api.unreadEntry(id));
+  private others(ids: readonly string[]): InboxEntry[] {
+    return this.latest.conversations.filter(({ id }) => !ids.includes(id));
   }
 
-  private async loadUnlisted(): Promise<void> {
-    await Promise.all([this.loadUnread(), this.isNarrowed && this.loadLatest()]);
+  private refreshView(): void {
+    if (this.isNarrowed) this.searching.request();
+    else this.refresh();
   }
 
-  private async loadLatest(): Promise<void> {
-    const page = await this.api.inbox({ limit: PAGE_SIZE }).catch(this.unlisted.retryIfPassing);
-    if (page) this.latest = page.conversations;
-  }
-
-  private async loadUnread(): Promise<void> {
-    const page = await this.api
-      .inbox({ unread: true, limit: MAX_UNREAD })
-      .catch(this.unlisted.retryIfPassing);
-    if (page) this.allUnread.value = page.conversations.map(({ id }) => id);
+  private showLatest(conversations: readonly InboxEntry[]): void {
+    this.latest = { ...this.latest, conversations };
+    if (this.isNarrowed) return;
+    const { next, partial } = this.latest;
+    const more = Boolean(next);
+    this.view.value = { query: "", tab: "All", entries: conversations, more, partial };
   }
 
   private async load(): Promise<void> {
+    const { stale } = this;
+    this.stale = new Set();
+    if (this.isNarrowed) this.searching.request();
+    try {
+      if (stale === "all" || !(await this.loadSome([...stale]))) await this.loadAll();
+      if (!this.isNarrowed) this.error.value = undefined;
+    } catch (error) {
+      this.stale = "all";
+      this.error.value = describe(error);
+      this.listing.retryIfPassing(error);
+    }
+  }
+
+  /** False if it takes the whole list, as when one has gone from it. */
+  private async loadSome(ids: readonly string[]): Promise<boolean> {
+    const isOrdered = this.latest.conversations.every(({ recency }) => recency !== undefined);
+    if (ids.length > MOST_ASKED_SINGLY || !isOrdered) return false;
+    const entries = await Promise.all(ids.map((id) => this.api.entry(id))).catch(() => undefined);
+    if (!entries) return false;
+    const { conversations, next } = this.latest;
+    const least = next ? (conversations.at(-1)?.recency ?? Infinity) : -Infinity;
+    const merged = this.others(ids)
+      .concat(entries.filter(({ archived, recency = 0 }) => !archived && recency >= least))
+      .sort((a, b) => (b.recency ?? 0) - (a.recency ?? 0));
+    const room = this.pages * PAGE_SIZE;
+    // Only the server knows which comes after the last, or whether any does.
+    if (next ? merged.length < conversations.length : merged.length > room) return false;
+    const unread = [...this.unread.peek()].filter((id) => !ids.includes(id));
+    batch(() => {
+      this.showLatest(merged.slice(0, room));
+      this.unread.value = new Set([...unread, ...unreadIn(entries)]);
+    });
+    this.loads.notify(entries);
+    return true;
+  }
+
+  private async loadAll(): Promise<void> {
+    const page = await this.api.inbox({ limit: this.pages * PAGE_SIZE });
+    const listed = page.conversations.map(({ id }) => id);
+    const unlisted = page.next ? [...this.unread.peek()].filter((id) => !listed.includes(id)) : [];
+    this.latest = page;
+    batch(() => {
+      this.showLatest(page.conversations);
+      this.unread.value = new Set([...unlisted, ...unreadIn(page.conversations)]);
+    });
+    this.loads.notify(page.conversations);
+    if (!page.next) return;
+    const { conversations } = await this.api.inbox({ unread: true, limit: MAX_UNREAD });
+    this.unread.value = new Set(unreadIn(conversations));
+    this.loads.notify(conversations);
+  }
+
+  private async loadNarrowed(): Promise<void> {
     const query = this.query.value.trim();
     const tab = this.tab.value;
     const wanted = () => query === this.query.value.trim() && tab === this.tab.value;
+    if (!this.isNarrowed) return;
     try {
-      const page = await this.api.inbox(
+      const { conversations, next, partial } = await this.api.inbox(
         { ...FILTERS[tab], q: query || undefined, limit: this.pages * PAGE_SIZE },
         wanted,
       );
       if (!wanted()) return;
-      this.view.value = {
-        query,
-        tab,
-        entries: page.conversations,
-        more: Boolean(page.next),
-        partial: page.partial,
-      };
+      this.view.value = { query, tab, entries: conversations, more: Boolean(next), partial };
       this.error.value = undefined;
-      if (!this.isNarrowed) this.latest = page.conversations;
-      this.loads.notify(page.conversations);
-      if (this.isNarrowed || page.next) this.unlisted.request();
-      else this.allUnread.value = page.conversations.filter(isUnread).map(({ id }) => id);
     } catch (error) {
       this.error.value = describe(error);
-      this.throttle.retryIfPassing(error);
+      this.searching.retryIfPassing(error);
     }
   }
+}
+
+function unreadIn(entries: readonly InboxEntry[]): string[] {
+  return entries.filter(isUnread).map(({ id }) => id);
 }

@@ -2,6 +2,7 @@
 import { computed, signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { type Conversation, type HttpApi, type Profile } from "../../client";
+import { isCrowded } from "../conversation/crowds";
 import { Throttle } from "../ui/throttle";
 
 const GAP_MS = 2000;
@@ -50,8 +51,9 @@ export function useNames(api: HttpApi, id: string, conversation?: Conversation):
       repeatMs = Math.min(4 * repeatMs, LAST_REPEAT_MS);
     });
     const unsubscribe = conversation?.changes.subscribe(() => {
-      if (people === conversation.document?.participants) return;
-      [people, repeatMs] = [conversation.document?.participants, FIRST_REPEAT_MS];
+      const { participants } = conversation.document ?? {};
+      if (people === participants || (people && isCrowded(conversation))) return;
+      [people, repeatMs] = [participants, FIRST_REPEAT_MS];
       throttle.request();
     });
     throttle.request();

@@ -7,6 +7,7 @@ import {
   type Conversation,
   type Credentials,
   HttpApi,
+  Listeners,
 } from "../../client";
 import { MentionWatch } from "../alerts/mention-watch";
 import { Notifications } from "../alerts/notifications";
@@ -18,6 +19,7 @@ import { DeviceStore } from "./device-store";
 import { Errands } from "./errands";
 import { HeldTexts } from "./held-texts";
 import { Inbox } from "./inbox";
+import { InboxPace } from "./inbox-pace";
 import { LeftEdits } from "./left-edits";
 import { loadProfile, profile } from "./names";
 import { answers, knownNodes, rememberNodes } from "./nodes";
@@ -26,8 +28,8 @@ import { endSignIn } from "./sign-outs";
 import { TypingStatus } from "./typing-status";
 import { listUndone } from "./undone";
 
-/** The server does not announce a new name. */
-const PROFILE_GAP_MS = 120_000;
+/** The list is loaded once the socket is up, and also before if that takes longer. */
+const SOCKET_WAIT_MS = 500;
 
 /** Everything that belongs to the account that this tab uses. */
 export class Session {
@@ -36,6 +38,7 @@ export class Session {
   readonly api: HttpApi;
   readonly errands: Errands;
   readonly inbox: Inbox;
+  readonly inboxPace: InboxPace;
   readonly refused: RefusedTexts;
   readonly held: HeldTexts;
   readonly notifications: Notifications;
@@ -44,7 +47,9 @@ export class Session {
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
   private readonly leftEdits: LeftEdits;
-  private readonly mentions: MentionWatch;
+  /** Fires some time after each connection, for what has changed unheard. */
+  private readonly catchUps = new Listeners();
+  private catchUpTimer = setTimeout(() => this.inbox.refresh(), SOCKET_WAIT_MS);
   private readonly profileLoads: Throttle = new Throttle(0, () =>
     loadProfile(this.api, this.profileLoads.retryIfPassing),
   );
@@ -71,35 +76,30 @@ export class Session {
       openSocket: (url) => new WebSocket(url),
       answers,
       store,
-      watchInbox: true,
+      inboxNews: true,
     });
     this.api = new HttpApi(() => this.client.nodes, credentials.token);
     this.leftEdits = new LeftEdits(this.address, this.api);
     this.inbox = new Inbox(this.api);
     this.notifications = new Notifications(this.address, this.api);
-    this.mentions = new MentionWatch(this.address, this.api, this.inbox, this.notifications);
+    this.inboxPace = new InboxPace(this.client, this.inbox);
+    new MentionWatch(this.address, this.inbox, this.notifications);
     this.errands = new Errands(this.address, this.api, (kind, id) =>
       kind === "dismiss" ? this.inbox.drop(id) : this.refused.loadFromServer(),
     );
     this.refused = new RefusedTexts(this.api, store, this.errands);
     this.held = new HeldTexts(this.address, this.api, this.refused, this.client);
-    this.watch(
-      () => true,
-      () => {
-        this.held.refresh();
-        this.refused.refresh();
-      },
-    );
     this.typing = new TypingStatus(this.address, this.client, store);
     this.client.stateChanges.subscribe(() => this.connectionChanged());
-    this.client.inboxChanges.subscribe((id) => {
-      this.mentions.noteChange(id);
-      this.inbox.refresh();
+    this.client.inboxNews.subscribe((news) => {
+      this.inboxPace.hear(news);
+      this.held.hear(news);
+      if (news.refused) this.refused.refresh();
     });
     this.client.refusals.subscribe((refusal) => {
       this.client.dismissRefusal(refusal.conversation);
       // A departure takes its conversation off the list before it has an answer.
-      this.inbox.refresh();
+      this.inbox.reload(refusal.conversation);
       if (refusal.text) void this.refused.loadFromServer();
       else if (listUndone(refusal).length < 2)
         toast(`Your change was not saved. ${explainRefusal(refusal.reason)}`);
@@ -112,21 +112,18 @@ export class Session {
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
-    const reloadProfile = () => document.hidden || this.profileLoads.request();
-    const timer = setInterval(reloadProfile, PROFILE_GAP_MS);
-    signal.addEventListener("abort", () => clearInterval(timer));
-    addEventListener("focus", reloadProfile, { signal });
+    // The server does not announce a new name.
+    addEventListener("focus", () => this.profileLoads.request(), { signal });
+    document.addEventListener("visibilitychange", () => this.inboxPace.reconsider(), { signal });
     const isAtRisk = () => this.typing.atRisk;
     addEventListener("beforeunload", (event) => isAtRisk() && event.preventDefault(), { signal });
-    this.inbox.refresh();
   }
 
   /** Calls back when a conversation that passes the test has changed, or may have unnoticed. */
   watch(test: (id: string) => boolean, changed: () => void): () => void {
-    const { client } = this;
     const stops = [
-      client.inboxChanges.subscribe((id) => test(id) && changed()),
-      client.stateChanges.subscribe(() => client.state === "connected" && changed()),
+      this.client.inboxNews.subscribe(({ conversation }) => test(conversation) && changed()),
+      this.catchUps.subscribe(changed),
     ];
     return () => stops.forEach((stop) => stop());
   }
@@ -172,7 +169,8 @@ export class Session {
   close(): void {
     this.closing.abort();
     this.inbox.close();
-    this.mentions.close();
+    this.inboxPace.reset();
+    clearTimeout(this.catchUpTimer);
     this.notifications.close();
     this.profileLoads.cancel();
     this.errands.close();
@@ -212,13 +210,20 @@ export class Session {
     if (state === "unauthorized") forgetToken(this.credentials.token);
     if (state === "connected") {
       rememberNodes(this.client.nodes);
-      this.profileLoads.request();
-      this.mentions.catchUp();
       this.errands.resume();
-      this.notifications.renew();
-      this.inbox.refresh();
-      void this.refused.loadFromServer();
+      this.inboxPace.reset();
+      clearTimeout(this.catchUpTimer);
+      this.catchUpTimer = setTimeout(() => this.catchUp(), this.client.catchUpMs);
     }
+  }
+
+  private catchUp(): void {
+    if (!profile.peek()) this.profileLoads.request();
+    this.notifications.renew();
+    this.inbox.refresh();
+    this.held.refresh();
+    this.refused.refresh();
+    this.catchUps.notify();
   }
 }
 

@@ -4,10 +4,13 @@ import { useEffect } from "preact/hooks";
 import { type Absence, type Conversation, domainOf, type ParticipantList } from "../../client";
 import type { Session } from "../account/session";
 import { Throttle } from "../ui/throttle";
+import { isCrowded } from "./crowds";
 
 const GAP_MS = 2000;
 
 const lists = new WeakMap<Conversation, Signal<ParticipantList | undefined>>();
+/** The participants as they were when the server was last asked. */
+const askedAbout = new WeakMap<Conversation, unknown>();
 
 /** The server's last word on the participants. It may lag behind the document. */
 export function participantListOf(conversation: Conversation): Signal<ParticipantList | undefined> {
@@ -39,28 +42,31 @@ export function describeAbsence(address: string, absence: Absence): string {
   }[absence];
 }
 
-/** Asks again when the participants may have changed, or with `steadily` all the time. */
+/** Asks again when the participants may have changed, or with `steadily` all the time. In a crowd only owners do the first. */
 export function useParticipantList(
-  { api }: Session,
+  { api, address }: Session,
   conversation: Conversation,
   steadily = false,
 ): void {
   useEffect(() => {
     const list = participantListOf(conversation);
     const throttle = new Throttle(GAP_MS, async () => {
-      if (conversation.access !== "open") return;
-      const latest = await api.participants(conversation.id).catch(() => undefined);
+      const isOwner = conversation.document?.participants.get(address) === "owner";
+      if (conversation.access !== "open" || (isCrowded(conversation) && !steadily && !isOwner))
+        return;
+      const latest = await api.participants(conversation.id).catch(throttle.retryIfPassing);
       list.value = latest ?? list.value;
-      const lags = latest?.participants.length !== conversation.document?.participants.size;
+      const lags =
+        latest && latest.participants.length !== conversation.document?.participants.size;
       if (steadily || lags) throttle.request();
     });
-    let seen: unknown;
     const look = () => {
-      if (seen !== conversation.document?.participants) throttle.request();
-      seen = conversation.document?.participants;
+      if (askedAbout.get(conversation) !== conversation.document?.participants) throttle.request();
+      askedAbout.set(conversation, conversation.document?.participants);
     };
     const unsubscribe = conversation.changes.subscribe(look);
-    look();
+    if (steadily) throttle.request();
+    else look();
     return () => {
       unsubscribe();
       throttle.cancel();

@@ -6,11 +6,13 @@ import type { Session } from "../account/session";
 import { parseParent, type Route } from "../shell/route";
 import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
+import { followEntry } from "./own-entry";
+import { ReadMark } from "./read-mark";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
 import { editedByOthers, type Found } from "./unread";
 
-const MARK_READ_GAP_MS = 1500;
+const LOOK_GAP_MS = 500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
 const ASK_AGAIN_MS = 1500;
 
@@ -132,9 +134,10 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
   const { session, signposts } = stage;
   useEffect(() => {
     session.inbox.keptUnread.delete(conversation.id);
-    let marked = 0;
+    const mark = new ReadMark(session.inbox, conversation, stage.document);
+    let unfollow: (() => void) | undefined;
     let shown = 0;
-    const throttle = new Throttle(MARK_READ_GAP_MS, async () => {
+    const throttle = new Throttle(LOOK_GAP_MS, async () => {
       // Once the mark has moved, nobody can tell what was new.
       if (!(await searches.get(stage)) || conversation.document !== stage.document) return;
       try {
@@ -144,29 +147,44 @@ export function useMarkRead(stage: Stage, conversation: Conversation): void {
           signposts.refine(await newsAfter(stage, conversation.id, version));
           version = signposts.seenUpTo(shown);
         }
-        if (version <= marked) return;
-        await session.inbox.markRead(conversation.id, version);
-        marked = version;
+        if (version > mark.version) mark.raise(version);
       } catch (error) {
-        // Also once the conversation has been left, since it was read all the same.
-        if (isPassing(error)) throttle.request();
+        throttle.retryIfPassing(error);
       }
     });
     const look = () => {
       if (document.hidden || conversation.access !== "open") return;
       shown = conversation.version;
-      if (shown > marked) throttle.request();
+      if (shown > mark.version) throttle.request();
     };
-    const lookAgain = () => {
-      signposts.update();
+    const start = () => {
+      mark.watch();
+      unfollow ??= followEntry(session, conversation);
       look();
     };
-    const stops = [conversation.changes.subscribe(look), signposts.sightings.subscribe(look)];
-    document.addEventListener("visibilitychange", lookAgain);
-    look();
+    const stop = () => {
+      // Its entry would come back unread if it were loaded before the last mark.
+      void mark.stopWatching().then(unfollow);
+      unfollow = undefined;
+    };
+    const shownOrHidden = () => {
+      signposts.update();
+      if (document.hidden) stop();
+      else start();
+    };
+    const stops = [
+      conversation.changes.subscribe(look),
+      signposts.sightings.subscribe(look),
+      session.client.inboxNews.subscribe((news) => mark.hear(news)),
+    ];
+    const leaving = new AbortController();
+    document.addEventListener("visibilitychange", shownOrHidden, { signal: leaving.signal });
+    addEventListener("blur", () => mark.hurry(), { signal: leaving.signal });
+    if (!document.hidden) start();
     return () => {
-      stops.forEach((stop) => stop());
-      document.removeEventListener("visibilitychange", lookAgain);
+      stops.forEach((unsubscribe) => unsubscribe());
+      leaving.abort();
+      stop();
     };
   }, [stage]);
 }
@@ -213,12 +231,17 @@ export function usePrivateReplies(stage: Stage, { id }: Conversation): void {
       stage.refresh(true);
     });
     throttle.request();
-    const unsubscribe = session.watch(
-      (changed) => changed !== id,
-      () => throttle.request(),
-    );
+    const isKnown = (other: string) =>
+      [...stage.privateReplies.peek().values()].flat().some((entry) => entry.id === other);
+    const stops = [
+      session.watch(isKnown, () => throttle.request()),
+      session.inbox.loads.subscribe((entries) => {
+        const replies = entries.filter(({ parent }) => parseParent(parent)?.conversation === id);
+        if (replies.some((entry) => !isKnown(entry.id))) throttle.request();
+      }),
+    ];
     return () => {
-      unsubscribe();
+      stops.forEach((stop) => stop());
       throttle.cancel();
     };
   }, [stage]);

@@ -153,6 +153,14 @@ public final class Client {
     watchInbox();
   }
 
+  /**
+   * How long after the latest welcome to ask for what was missed, so that a failed node's clients
+   * do not all ask at once.
+   */
+  public long catchUpNanos() {
+    return connection.catchUpNanos();
+  }
+
   /** Asks for the next news that the conversation has changed, or for what was kept back. */
   public void hearAgain(String conversation) {
     send(ClientMessage.newBuilder().setHearAgain(conversation));

@@ -52,6 +52,8 @@ final class NodeConnection {
   /** A node writes at least this often to a client that it has not yet welcomed. */
   private static final long ANSWERING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final int CATCH_UP_PER_CROWD = 4;
+
   private static final String ASKED_TO_MOVE = "the node asked it to move";
   private static final String BROKE_PROTOCOL = "the node broke the protocol: ";
 
@@ -70,6 +72,9 @@ final class NodeConnection {
 
   /** Of the node that last welcomed it. */
   private int nodeNumber;
+
+  /** The crowd of the node that it last left. */
+  private long crowdNanos;
 
   /** When the user last typed, or was shown a change. */
   private long activeAt;
@@ -105,6 +110,7 @@ final class NodeConnection {
     cancelTimer();
     dropSpare();
     givingWay = false;
+    crowdNanos = isWelcomed() ? watchdog.crowdNanos() : crowdNanos;
     Attempt ended = attempt;
     attempt = null;
     if (ended != null) {
@@ -129,6 +135,10 @@ final class NodeConnection {
 
   boolean isWelcomed() {
     return attempt != null && attempt.welcomed;
+  }
+
+  long catchUpNanos() {
+    return loop.random().nextLong(CATCH_UP_PER_CROWD * crowdNanos + 1);
   }
 
   /** Whether a delta can be sent now. A large backlog waits for the welcome. */

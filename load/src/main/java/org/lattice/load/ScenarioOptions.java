@@ -121,7 +121,7 @@ final class ScenarioOptions {
   // load without it, and is for sizing a real deployment. See journal/focused-runs.md.
   @Option(
       names = "--like-browsers",
-      description = "Clients also share their cursors and watch their inboxes.")
+      description = "Clients also send the web app's cursors, read marks and HTTP calls.")
   boolean likeBrowsers;
 
   @Option(

@@ -52,7 +52,8 @@ final class Departures {
       departures.add("a round trip between siblings took " + conditions.siblingMs() + " ms more");
     }
     if (overrides.likeBrowsers()) {
-      departures.add("clients shared cursors and watched their inboxes");
+      departures.add(
+          "clients shared cursors, marked what they read and made calls, as the web app does");
     }
     Cuts cuts = overrides.cuts();
     if (cuts.phases() != null) {

@@ -40,6 +40,8 @@ final class Federation {
     T on(AdminClient node) throws IOException;
   }
 
+  final PagesCalls pagesCalls = new PagesCalls();
+
   private final String secret;
   private final List<Domain> domains = new CopyOnWriteArrayList<>();
 
@@ -73,6 +75,10 @@ final class Federation {
   ClientTransport transport(int domain, NettyLoop loop) {
     SslContext tls = domains.get(domain).tls();
     return tls == null ? new WebSocketTransport(loop) : new WebSocketTransport(loop, tls);
+  }
+
+  @Nullable SslContext tls(int domain) {
+    return domains.get(domain).tls();
   }
 
   List<AdminClient> nodes(int domain) {

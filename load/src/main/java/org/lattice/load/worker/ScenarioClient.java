@@ -3,6 +3,7 @@ package org.lattice.load.worker;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.load.imitation.Page;
 import org.lattice.load.plan.Action;
 import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.ClientPlan;
@@ -22,6 +23,9 @@ final class ScenarioClient {
   private TypingCursor.@Nullable Author author;
   private Runnable whenOpen = () -> {};
 
+  /** Null unless the run is like browsers. */
+  @Nullable Page page;
+
   /** When its next action is due, if it is typing. */
   private long nextMicros = Timeline.UNKNOWN;
 
@@ -39,14 +43,10 @@ final class ScenarioClient {
     for (int index : plan.conversations().toArray()) {
       views.add(new View(this, thread.context.plan().conversations().get(index), sinceMicros));
     }
-    if (isLikeBrowser()) {
-      session.client().watchInbox();
+    if (thread.context.run().manifest().overrides().likeBrowsers()) {
+      page = session.imitatePage();
     }
     session.client().connect();
-  }
-
-  boolean isLikeBrowser() {
-    return thread.context.run().manifest().overrides().likeBrowsers();
   }
 
   void opened() {
@@ -103,6 +103,9 @@ final class ScenarioClient {
 
   void finish() {
     views.forEach(View::finish);
+    if (page != null) {
+      page.close();
+    }
     session.client().disconnect();
   }
 }

@@ -15,10 +15,14 @@ import org.lattice.client.Update;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.load.audit.ClientObserver;
+import org.lattice.load.imitation.Calls;
+import org.lattice.load.imitation.HttpCalls;
+import org.lattice.load.imitation.Page;
 import org.lattice.load.plan.ConversationPlan;
 import org.lattice.load.recording.ClientRecorder;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.InboxNews;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** A client of the real library, with a tap on its wire for the audit and the recording. */
@@ -39,18 +43,21 @@ final class Session implements ClientListener {
   private final @Nullable ClientRecorder recorder;
   private final Map<String, Tap> taps = new HashMap<>(2);
 
+  private final int domain;
+  private final Client.Settings settings;
+
   private Runnable whenConnected = () -> {};
+  private ClientListener page = ClientListener.NONE;
+  private URI node;
 
   /** {@code name} is what the recording calls it. */
   Session(ClientThread thread, int domain, int account, String name) {
     this.thread = thread;
     Federation federation = thread.context.federation();
-    client =
-        new Client(
-            thread.loop,
-            federation.transport(domain, thread.loop),
-            federation.settings(domain, account),
-            this);
+    this.domain = domain;
+    settings = federation.settings(domain, account);
+    node = settings.nodes().getFirst();
+    client = new Client(thread.loop, federation.transport(domain, thread.loop), settings, this);
     recorder =
         thread.recording == null
             ? null
@@ -59,6 +66,22 @@ final class Session implements ClientListener {
 
   Client client() {
     return client;
+  }
+
+  /** Before it connects. From then on it also sends what the web app does. */
+  Page imitatePage() {
+    Federation federation = thread.context.federation();
+    Calls calls =
+        thread.context.run().scenario().domains().focus().isReal(domain)
+            ? new HttpCalls(
+                thread.loop,
+                new HttpCalls.Account(
+                    settings.credentials().token(), () -> node, federation.tls(domain)),
+                federation.pagesCalls)
+            : Calls.NONE;
+    Page made = new Page(thread.loop, client, calls);
+    page = made;
+    return made;
   }
 
   /** Runs {@code then} once a node has first welcomed it. */
@@ -107,6 +130,8 @@ final class Session implements ClientListener {
 
   @Override
   public void connected(URI node) {
+    this.node = node;
+    page.connected(node);
     Runnable first = whenConnected;
     whenConnected = () -> {};
     first.run();
@@ -121,6 +146,16 @@ final class Session implements ClientListener {
     if (recorder != null) {
       recorder.disconnected(reason);
     }
+  }
+
+  @Override
+  public void inboxNews(InboxNews news) {
+    page.inboxNews(news);
+  }
+
+  @Override
+  public void inboxChanged(String conversation) {
+    page.inboxChanged(conversation);
   }
 
   @Override
@@ -171,6 +206,7 @@ final class Session implements ClientListener {
     if (recorder != null) {
       recorder.received(update.toMessage());
     }
+    page.received(update);
   }
 
   private static String conversationOf(ServerMessage message) {

@@ -3,6 +3,7 @@ package org.lattice.load.worker;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.ConversationListener;
@@ -12,12 +13,16 @@ import org.lattice.document.Delta;
 import org.lattice.load.measure.Latencies;
 import org.lattice.load.plan.Action;
 import org.lattice.load.plan.ConversationPlan;
+import org.lattice.load.scenario.ActionKind;
 import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Sampling;
 import org.lattice.protocol.proto.ClientProto.Closed;
 
 /** A conversation that a client has open, and the client's actions there that are not yet saved. */
 final class View implements ConversationListener {
+  private static final Set<ActionKind> MOVE_THE_CURSOR =
+      Set.of(ActionKind.JUMP, ActionKind.REPLY, ActionKind.CUT, ActionKind.FORMAT);
+
   private record Waiting(Action action, long scheduledMicros) {}
 
   private record Unanswered(long deltaNumber, long scheduledMicros) {}
@@ -78,7 +83,8 @@ final class View implements ConversationListener {
     }
     TypingCursor held = typingCursor;
     long number = conversation.edit(editor -> held.perform(action, editor));
-    if (client.isLikeBrowser()) {
+    // A page sends its cursor after a click or an arrow key. Others infer what typing does to it.
+    if (client.page != null && MOVE_THE_CURSOR.contains(action.kind())) {
       held.showCursorIn(conversation);
     }
     unanswered.add(new Unanswered(number, scheduledMicros));
@@ -103,8 +109,8 @@ final class View implements ConversationListener {
       client.opened();
     }
     typingCursor = null;
-    if (client.isLikeBrowser()) {
-      conversation.showCursor(0, 0, 0);
+    if (client.page != null) {
+      client.page.show(conversation);
     }
     while (!waiting.isEmpty()) {
       Waiting next = waiting.remove();

@@ -238,6 +238,7 @@ final class Worker implements Part {
 
   private void check() throws IOException, InterruptedException {
     Parallel.forEach(threads, ClientThread::finish);
+    context.federation().pagesCalls.log();
     var subject =
         new Audit.Subject(
             context.plan(),
