@@ -449,7 +449,7 @@ public final class Submitter {
   private void sendLive(WriterProgress writer, Delta delta) {
     if (live == null || live.bytes >= LIVE_PACKET_BYTES) {
       live = new Batch();
-      signing.soon(live);
+      signing.now(live);
     }
     unsignedBytes += delta.bytes().size();
     live.add(writer, delta);

@@ -96,7 +96,7 @@ public final class Leader implements Ledger.Listener {
         .noteOverride(environment.log().status().era(), ledger.appliedIndex(), rounds);
     ledger.hallmarks().ensureSecret(scope.random(), rounds);
     SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
-    Signing signing = new Signing(scope, ledger.signers(), rounds::gapNanos);
+    Signing signing = new Signing(scope, ledger.signers());
     this.time = new Timekeeper(scope, ledger, rounds);
     BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
     this.term = new LeaderTerm(scope, ledger, rounds);

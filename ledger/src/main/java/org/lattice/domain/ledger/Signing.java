@@ -2,24 +2,19 @@ package org.lattice.domain.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
-import org.lattice.platform.Alarm;
+import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Loop;
 import org.lattice.trust.MerkleTree;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
- * The leader's live signatures. Each costs every member domain a check on up to three nodes, so
- * under load there is one a round: it covers the round's new heads and the deltas for all hosts.
+ * The leader's live signatures. One covers all that a turn of the loop has made: new heads, and the
+ * deltas for all hosts. Nothing waits for a later turn. See journal/signing-at-once.md.
  */
 public final class Signing {
-  private final Loop loop;
   private final Signers signers;
-  private final LongSupplier roundNanos;
-  private final Alarm alarm;
+  private final Batcher batcher;
   private List<Batch> waiting = new ArrayList<>();
-  private boolean queued;
-  private long lastNanos;
 
   /** Statements that go out together. It may grow until it is asked for its tree. */
   public interface Batch {
@@ -30,55 +25,20 @@ public final class Signing {
     void signed(MerkleTree tree, Proof stem);
   }
 
-  public Signing(Loop loop, Signers signers, LongSupplier roundNanos) {
-    this.loop = loop;
+  public Signing(Loop loop, Signers signers) {
     this.signers = signers;
-    this.roundNanos = roundNanos;
-    this.alarm = new Alarm(loop, this::sign);
-    this.lastNanos = loop.nanos() - patienceNanos();
+    this.batcher = new Batcher(loop, 0, this::sign);
   }
 
   /** Signs at the end of this turn. */
   public void now(Batch batch) {
     waiting.add(batch);
-    queue();
-  }
-
-  /** Signs at once after a lull, and otherwise with the next round's heads. */
-  public void soon(Batch batch) {
-    waiting.add(batch);
-    long wait = lastNanos + patienceNanos() - loop.nanos();
-    if (wait <= 0) {
-      queue();
-    } else {
-      alarm.within(wait);
-    }
-  }
-
-  /** A little more than a round, so that a punctual round comes first. */
-  private long patienceNanos() {
-    return roundNanos.getAsLong() * 5 / 4;
-  }
-
-  private void queue() {
-    if (!queued) {
-      queued = true;
-      loop.execute(
-          () -> {
-            queued = false;
-            sign();
-          });
-    }
+    batcher.request();
   }
 
   private void sign() {
-    alarm.clear();
     List<Batch> batches = waiting;
-    if (batches.isEmpty()) {
-      return;
-    }
     waiting = new ArrayList<>();
-    lastNanos = loop.nanos();
     List<MerkleTree> trees = new ArrayList<>(batches.size());
     for (Batch batch : batches) {
       trees.add(batch.tree());

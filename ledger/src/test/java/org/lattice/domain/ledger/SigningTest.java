@@ -2,7 +2,6 @@ package org.lattice.domain.ledger;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -22,7 +21,7 @@ class SigningTest {
   private final Loop loop = scheduler.newProcess("node");
   private final Signers signers =
       new Signers(MemoryStore.opened(), new TestFederation(1).keyring("a.test"), () -> 0);
-  private final Signing signing = new Signing(loop, signers, () -> 8 * MILLI);
+  private final Signing signing = new Signing(loop, signers);
 
   private final class Statement implements Signing.Batch {
     final ByteString leaf = Leaves.head("a.test/pad", loop.random().nextLong(), ByteString.EMPTY);
@@ -45,37 +44,27 @@ class SigningTest {
   }
 
   @Test
-  void deltasLeaveAtOnceAfterALullAndOtherwiseWithTheNextHeads() {
-    Statement first = soon();
+  void oneTurnsStatementsShareASignature() {
+    Statement first = add();
+    Statement second = add();
     scheduler.runFor(Duration.ofMillis(1));
-    assertThat(first.proof).isNotNull();
 
-    Statement second = soon();
-    Statement third = soon();
-    scheduler.runFor(Duration.ofMillis(7));
-    assertThat(second.proof).isNull();
-
-    Statement heads = new Statement();
-    signing.now(heads);
-    scheduler.runFor(Duration.ofMillis(1));
-    assertThat(List.of(second.signature(), third.signature())).containsOnly(heads.signature());
-    assertThat(heads.signature()).isNotEqualTo(first.signature());
+    assertThat(first.signature()).isEqualTo(second.signature());
   }
 
   @Test
-  void deltasWaitLittleMoreThanARoundIfNoHeadsCome() {
-    soon();
-    scheduler.runFor(Duration.ofMillis(1));
+  void aStatementDoesNotWaitForOthersBecauseOneWasJustSigned() {
+    Statement first = add();
+    scheduler.runFor(Duration.ofNanos(100_000));
+    Statement second = add();
+    scheduler.runFor(Duration.ofNanos(100_000));
 
-    Statement waiting = soon();
-    scheduler.runFor(Duration.ofMillis(10));
-
-    assertThat(waiting.proof).isNotNull();
+    assertThat(second.signature()).isNotEqualTo(first.signature());
   }
 
-  private Statement soon() {
+  private Statement add() {
     Statement statement = new Statement();
-    signing.soon(statement);
+    signing.now(statement);
     return statement;
   }
 }
