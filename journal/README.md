@@ -234,6 +234,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The code, read against what it relies on](reading-the-libraries.md) | RocksDB does stop the loop: [heartbeats-and-crowds](heartbeats-and-crowds.md). |
 | [One script for every machine](one-script-for-every-machine.md) | |
 | [Taking delivery samples after the run](samples-after-the-run.md) | |
+| [Following keystrokes through every process](following-keystrokes.md) | |
 | [Seeing the largest domain's load on one machine](focused-runs.md) | |
 | [Measuring shards, slow disks and distant nodes](measuring-shards.md) | Shards now come in any number. |
 | [A keystroke's budget, and the first timing of shards](a-keystrokes-budget.md) | |

@@ -104,6 +104,36 @@ final class BenchTest {
             "d1-node0", "d1-node1", "d1-node2", "stand-ins-0", "shard-0", "worker-0");
     assertThat(phase.findValues("loop_busy")).hasSize(3).allMatch(busy -> busy.asDouble() > 0);
     assertThat(phase.findValues("submit_to_saved")).isNotEmpty();
+    JsonNode delivered = phase.at("/time/waits/delivered");
+    // So small a run traces every delta.
+    assertThat(delivered.at("/traced/samples").asInt()).isPositive();
+    assertThat(phase.at("/time/waits/saved/traced/samples")).isEqualTo(phase.at("/saved/samples"));
+    // A probe that is lost gives its time to the next, so only this notices.
+    assertThat(phase.at("/time/waits").findValuesAsString("kind"))
+        .contains(
+            "schedule",
+            "client",
+            "to_gateway",
+            "to_shard",
+            "to_leader",
+            "outbox",
+            "sign_submission",
+            "relay_to_host",
+            "host_packets",
+            "host_intake",
+            "host_round",
+            "host_commit",
+            "sign_head",
+            "feed",
+            "relay_to_follower",
+            "follower_packets",
+            "follower_round",
+            "follower_commit",
+            "show",
+            "to_viewers_gateway",
+            "write",
+            "to_client");
+    assertThat(phase.at("/time/machines/0/threads/nodes/loops/computing").asDouble()).isPositive();
   }
 
   @Test

@@ -70,9 +70,9 @@ public final class Segment {
     return SegmentCodec.head(bytes);
   }
 
-  /** The entries in bytes that this domain has parsed or made before. It computes no hash. */
-  public static List<Entry> entriesOf(ByteString bytes) {
-    return SegmentCodec.parsedEntries(bytes);
+  /** The entries in bytes that this domain has parsed or made before, still encoded. */
+  public static List<ByteString> entriesOf(ByteString bytes) {
+    return SegmentCodec.encodedEntries(bytes);
   }
 
   /** The conversation that any bytes name, unchecked, or "". Cheap. */

@@ -112,6 +112,11 @@ final class SegmentCodec {
   }
 
   /** Of bytes that were decoded before. */
+  static List<ByteString> encodedEntries(ByteString bytes) {
+    return again(() -> run(SegmentParts.read(bytes))).stream().map(Signed::entry).toList();
+  }
+
+  /** Of bytes that were decoded before. */
   static List<Entry> parsedEntries(ByteString bytes) {
     return again(
         () -> {

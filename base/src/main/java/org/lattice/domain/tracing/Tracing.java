@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
-import org.lattice.document.Entry;
 import org.lattice.document.MalformedException;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Probe;
@@ -91,7 +90,7 @@ public final class Tracing {
       for (ByteString message : fields(frame, ServerFrame.MESSAGES_FIELD_NUMBER)) {
         for (ByteString update : fields(message, ServerMessage.UPDATE_FIELD_NUMBER)) {
           for (ByteString change : fields(update, Update.CHANGES_FIELD_NUMBER)) {
-            long id = idOf(change);
+            long id = idOf(change.newCodedInput());
             if (trace.follows(id)) {
               followed.add(new Followed(id, Change.parseFrom(change).getAuthor()));
             }
@@ -118,8 +117,9 @@ public final class Tracing {
     int place = segment.size() % RECENT.length;
     Decoded known = RECENT[place];
     if (known == null || !known.segment().equals(segment)) {
-      List<Entry> entries = Segment.entriesOf(segment);
-      known = new Decoded(segment, entries.stream().map(entry -> id(entry.delta())).toList());
+      known =
+          new Decoded(
+              segment, Segment.entriesOf(segment).stream().map(Tracing::idOfEntry).toList());
       RECENT[place] = known;
     }
     return known.ids();
@@ -139,17 +139,23 @@ public final class Tracing {
     return fields;
   }
 
-  private static long idOf(ByteString change) throws IOException {
-    long writer = 0;
-    long number = 0;
-    CodedInputStream in = change.newCodedInput();
-    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-      switch (WireFormat.getTagFieldNumber(tag)) {
-        case Change.WRITER_FIELD_NUMBER -> writer = in.readUInt64();
-        case Change.NUMBER_FIELD_NUMBER -> number = in.readUInt64();
-        default -> in.skipField(tag);
-      }
+  private static long idOfEntry(ByteString entry) {
+    try {
+      CodedInputStream in = entry.newCodedInput();
+      in.readTag(); // Its delta comes first.
+      in.pushLimit(in.readRawVarint32());
+      return idOf(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException("an entry of our own cannot be read", e);
     }
-    return Sampling.id(writer, number);
+  }
+
+  /** A delta and a change both begin with the author, the writer and the number. */
+  private static long idOf(CodedInputStream in) throws IOException {
+    in.skipField(in.readTag());
+    in.readTag();
+    long writer = in.readUInt64();
+    in.readTag();
+    return Sampling.id(writer, in.readUInt64());
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.measure.Tick.Kind;
@@ -21,6 +22,7 @@ import org.lattice.load.report.MachineTime.Threads;
 public final class Markdown {
   private static final int LARGEST_PARTS = 3;
   private static final int MOST_LAGGARDS = 4;
+  private static final double LEAST_CLEAN_SHARE = 0.25;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -29,6 +31,7 @@ public final class Markdown {
   public static String of(Report report) {
     var page = new Markdown();
     page.introduction(report);
+    page.summary(report);
     report.phases().forEach(page::phase);
     return page.text.toString();
   }
@@ -36,21 +39,65 @@ public final class Markdown {
   private void introduction(Report report) {
     paragraph("## Where the time went");
     paragraph(
-        "Times are milliseconds, and a sample that mostly waited for real nodes is never left out. *Traced* samples were followed through every process, and their"
+        "Times are milliseconds, as p50 / p99, and machines' figures are cores. A sample that mostly waited for real nodes is never left out. *Traced* samples were followed through every process, and their"
             + " parts add up to the whole. The *limit* is the relay's delay and mean jitter on each"
             + " one's way, and %.1f ms for each commit, as the quickest 1%% took. Every clock was"
             + " within %.2f ms of the run's.",
         report.warmup().time().quickestCommitMs(), report.clock().uncertaintyMs());
   }
 
+  /** One line a phase, which is often all that a journal entry needs. */
+  private void summary(Report report) {
+    header(
+        "Phase",
+        "Limit",
+        "delivered",
+        "delivered locally",
+        "saved",
+        "Caught up: half, 90%, all",
+        "CPU a keystroke",
+        "Nodes' cores: computing + kernel (waiting)",
+        "Their machines: disk wait, other work, stolen",
+        "Schedule lag",
+        "The slowest 1% waited most");
+    for (Report.Phase phase : report.phases()) {
+      Explanation time = phase.time();
+      Breakdown main = time.waits().values().stream().findFirst().orElse(null);
+      Finish finish = time.finish();
+      List<MachineTime> nodes =
+          time.machines().stream().filter(one -> one.threads().containsKey(Owner.NODES)).toList();
+      row(
+          phase.name(),
+          main == null ? "" : spread(main.limit()),
+          times(phase.delivered()),
+          times(phase.deliveredLocally()),
+          times(phase.saved()),
+          finish == null
+              ? ""
+              : String.join(
+                  ", ",
+                  seconds(finish.halfS()),
+                  seconds(finish.nineTenthsS()),
+                  seconds(finish.allS())),
+          format("%.2f", cpuMs(phase)),
+          threads(
+              nodes.stream()
+                  .flatMap(
+                      one -> one.threads().getOrDefault(Owner.NODES, Map.of()).values().stream())),
+          Stream.<ToDoubleFunction<MachineTime>>of(
+                  MachineTime::diskWait, MachineTime::otherWork, MachineTime::stolen)
+              .map(figure -> cores(nodes.stream().mapToDouble(figure).sum()))
+              .collect(joining(", ")),
+          times(phase.scheduleLag()),
+          main == null ? "" : largest(main, 2));
+    }
+  }
+
   private void phase(Report.Phase phase) {
     Explanation time = phase.time();
     paragraph(
         "### %s: %.1f s, %,d keystrokes, %.2f ms of the nodes' CPU for each",
-        phase.name(),
-        phase.seconds(),
-        phase.actions(),
-        1000 * phase.serverCpuS() / Math.max(1, phase.actions()));
+        phase.name(), phase.seconds(), phase.actions(), cpuMs(phase));
     if (time.finish() != null) {
       finish(time.finish());
     }
@@ -97,7 +144,7 @@ public final class Markdown {
                           default -> phase.deliveredLocally();
                         }),
                     counted(waits.traced()),
-                    counted(waits.clean()),
+                    clean(waits),
                     spread(waits.inRealNodes())));
   }
 
@@ -154,12 +201,8 @@ public final class Markdown {
               .map(all -> times(all.delivered()))
               .collect(joining()),
           counted(group.waits().traced()),
-          counted(group.waits().clean()),
-          group.waits().slowest().stream()
-              .sorted(comparingDouble(Part::ms).reversed())
-              .limit(LARGEST_PARTS)
-              .map(part -> ms(part.ms()) + " " + part.kind().words + place(part))
-              .collect(joining("; ")));
+          clean(group.waits()),
+          largest(group.waits(), LARGEST_PARTS));
     }
   }
 
@@ -261,6 +304,18 @@ public final class Markdown {
     }
   }
 
+  private static double cpuMs(Report.Phase phase) {
+    return 1000 * phase.serverCpuS() / Math.max(1, phase.actions());
+  }
+
+  private static String largest(Breakdown waits, int parts) {
+    return waits.slowest().stream()
+        .sorted(comparingDouble(Part::ms).reversed())
+        .limit(parts)
+        .map(part -> ms(part.ms()) + " " + part.kind().words + place(part))
+        .collect(joining("; "));
+  }
+
   private static @Nullable Part find(List<Part> parts, Wait kind) {
     return parts.stream().filter(part -> part.kind() == kind).findFirst().orElse(null);
   }
@@ -274,15 +329,27 @@ public final class Markdown {
   }
 
   private static String times(Times times) {
-    return ms(times.p50Ms()) + " / " + ms(times.p99Ms());
+    return times.samples() == 0 ? "" : ms(times.p50Ms()) + " / " + ms(times.p99Ms());
   }
 
   private static String spread(Spread spread) {
     return ms(spread.p50Ms()) + " / " + ms(spread.p99Ms());
   }
 
-  private static String counted(@Nullable Spread spread) {
-    return spread == null ? "none" : format("%s (%,d)", spread(spread), spread.samples());
+  /** What little is left of a lagging rig's samples is no fair sample of anything. */
+  private static String clean(Breakdown waits) {
+    Spread clean = waits.clean();
+    int left = clean == null ? 0 : clean.samples();
+    return clean == null || left < LEAST_CLEAN_SHARE * waits.traced().samples()
+        ? format("too few (%,d)", left)
+        : counted(clean);
+  }
+
+  /** It takes a hundred samples to have a slowest 1%. */
+  private static String counted(Spread spread) {
+    return spread.samples() < 100
+        ? format("%s / ? (%d)", ms(spread.p50Ms()), spread.samples())
+        : format("%s (%,d)", spread(spread), spread.samples());
   }
 
   private static String ms(@Nullable Double ms) {
