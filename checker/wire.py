@@ -35,6 +35,9 @@ _FIELDS = {
     "ClientFrame": "messages:*ClientMessage",
     "ClientMessage": "hello:Hello open:Open close:text submit:Submit cursors:bytes "
     "watch_inbox:int standby:Standby",
+    "Cursors": "conversation:text cursors:*Cursor others:int whole:int asks:int",
+    "Cursor": "author:text writer:int version:int number:int message:int anchor:int head:int "
+    "gone:int read:int lasting:int",
     "Standby": "token:text node:int",
     "Hello": "protocol:int token:text",
     "Open": "conversation:text version:int hash:bytes create:int writer:int",

@@ -72,12 +72,12 @@ test("the page keeps the paces of the record", () => {
 });
 
 test("the page sends what the record says", async () => {
-  const other = await startConversation([BOB], (edits) => {
-    // A namesake would be asked whether it is a successor.
-    edits.setAttribute("title", "Other");
-    edits.post("Elsewhere");
+  const other = await startConversation([BOB], (edits) => edits.post("Elsewhere"));
+  // A namesake would be asked whether it is a successor.
+  const alice = await startConversation([BOB], (edits) => {
+    edits.setAttribute("title", crypto.randomUUID());
+    edits.post("Here");
   });
-  const alice = await startConversation([BOB], (edits) => edits.post("Here"));
   await expect.poll(async () => (await (await apiOfBob()).entry(alice.id)).version).toBe(2);
   const bob = await Person.arrive(BOB);
   await bob.page.goto("/favicon.svg");
@@ -102,6 +102,11 @@ test("the page sends what the record says", async () => {
     "hears of another": () => typeIn(other),
     reconnects: () => bob.page.evaluate(() => dispatchEvent(new Event("cut"))),
     "is hidden": () => setHidden(bob, true).then(() => typeIn(alice)),
+    "stays hidden": () => pause(2 * record.restMs).then(() => typeIn(alice)),
+    "is shown": () =>
+      setHidden(bob, false).then(() =>
+        expect.poll(() => bob.texts()).toEqual([alice.document?.messages[0]?.text]),
+      ),
   };
   let allNames = 0;
   for (const [step, expected] of Object.entries(record.steps)) {
@@ -117,6 +122,36 @@ test("the page sends what the record says", async () => {
   }
   expect(allNames).toBeGreaterThanOrEqual(record.names[0]);
   expect(allNames).toBeLessThanOrEqual(record.names[1]);
+});
+
+test("a hidden tab leaves the room for as long as it is hidden", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Here"));
+  const bob = await Person.arrive(BOB, alice.id);
+  await expect.poll(() => alice.presence.count).toBe(1);
+  await setHidden(bob, true);
+  await expect.poll(() => alice.presence.count).toBe(0);
+  await pause(record.restMs);
+  expect(alice.presence.count).toBe(0);
+  await setHidden(bob, false);
+  await expect.poll(() => alice.presence.count).toBe(1);
+});
+
+test("what was read between two hidings does not count as unread", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Here"));
+  const api = await apiOfBob();
+  const bob = await Person.arrive(BOB, alice.id);
+  const row = bob.page.locator(`nav a[href="#/${alice.id}"]`);
+  const readVersion = async () => (await api.entry(alice.id)).readVersion;
+  await expect.poll(readVersion).toBe(alice.version);
+  await setHidden(bob, true);
+  alice.edit((edits) => edits.post("More"));
+  await expect.poll(() => row.getAttribute("class")).toContain("unread");
+  await setHidden(bob, false);
+  await expect.poll(readVersion).toBe(alice.version);
+  await pause(record.restMs);
+  await bob.page.evaluate(() => (location.hash = "#/"));
+  await bob.message(0).waitFor({ state: "detached" });
+  await expect.poll(() => row.getAttribute("class")).not.toContain("unread");
 });
 
 test("typing in a conversation that is muted and archived costs one entry", async () => {

@@ -735,6 +735,54 @@ test("forgets someone whose cursor is not repeated", async () => {
   expect(conversation.presence.peers).toEqual([]);
 });
 
+const bobsCursor = { author: "bob@b.example", writer: 9n };
+const cursorsSent = () => node().received.filter((kind) => kind.case === "cursors").length;
+
+async function stay(ms: number): Promise<void> {
+  for (let left = ms; left > 0; left -= 1000) {
+    node().heartbeat(3000);
+    await tick(1000);
+  }
+}
+
+test("after the whole list, cursors are neither repeated nor dropped, until the socket is", async () => {
+  await tick();
+  const value = { conversation: ID, cursors: [bobsCursor], others: 41, whole: true };
+  node().tell({ case: "cursors", value });
+  const before = cursorsSent();
+  await stay(60_000);
+  expect(cursorsSent()).toBe(before);
+  expect(conversation.presence.count).toBe(41);
+  node().close();
+  await tick(13_000);
+  expect(conversation.presence.count).toBe(0);
+});
+
+test("cursors are repeated again if a copy of 0.5.0 takes over", async () => {
+  node().tell({ case: "cursors", value: { conversation: ID, others: 0, whole: true } });
+  await stay(6000);
+  const before = cursorsSent();
+  node().tell({ case: "cursors", value: { conversation: ID, cursors: [bobsCursor] } });
+  await stay(14_000);
+  expect(cursorsSent()).toBe(before + 3);
+  expect(conversation.presence.peers).toEqual([]);
+});
+
+test("a paused conversation is not open on any socket, until it is edited", async () => {
+  conversation.pause();
+  await tick();
+  expect(node().received).toContainEqual({ case: "close", value: ID });
+  node().close();
+  await reconnect();
+  await stay(10_000);
+  expect(node().received.map((kind) => kind.case)).toEqual(["hello"]);
+  await type("a");
+  expect(node().opens).toMatchObject([{ conversation: ID, version: 1n }]);
+  conversation.pause();
+  await tick();
+  expect(node().received).not.toContainEqual({ case: "close", value: ID });
+});
+
 test("a leap brings missed text, saves what it holds and keeps the rest unsaved", async () => {
   await type("ab");
   node().close();

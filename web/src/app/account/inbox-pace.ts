@@ -22,7 +22,7 @@ interface Heard {
 export class InboxPace {
   private readonly heard = new Map<string, Heard>();
   /** The conversations on screen, whose entries follow their documents. */
-  private readonly followed = new Set<{ readonly id: string }>();
+  private readonly followed = new Set<{ readonly id: string; hasMarked: boolean }>();
 
   constructor(
     private readonly client: Client,
@@ -41,6 +41,7 @@ export class InboxPace {
     if (personal) this.forget(id);
     const isOwnMark = this.isFollowed(id) && !this.inbox.listed(id)?.mention;
     if (personal || (read && !isOwnMark)) this.inbox.reload(id);
+    else if (read) for (const it of this.followed) it.hasMarked ||= it.id === id;
     if (!changed || personal) return;
     const heard = this.heard.get(id) ?? {
       backoff: new Backoff(ENTRY_GAPS),
@@ -54,10 +55,11 @@ export class InboxPace {
 
   /** The caller keeps this entry up to date, until it calls what is returned. */
   follow(id: string): () => void {
-    const following = { id };
+    const following = { id, hasMarked: false };
     this.followed.add(following);
     return () => {
       this.followed.delete(following);
+      if (following.hasMarked) this.inbox.reload(id);
       this.reconsider();
     };
   }

@@ -5,6 +5,7 @@ import { type Session, useSession } from "../account/session";
 import { openTitle } from "../shell/page-title";
 import { route as place, type Route } from "../shell/route";
 import { titleOf } from "../ui/names";
+import { useDozing } from "./dozing";
 import { BackLink, Banners, Header } from "./header";
 import { MessageList } from "./message-list";
 import { useMarkRead, usePrivateReplies, useSignposts, useStartingPoint } from "./reading";
@@ -24,6 +25,7 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
   const session = useSession();
   const conversation = useMemo(() => session.open(id), [id]);
   useLive(conversation);
+  useDozing(conversation);
   const { document } = conversation;
   const shown = useRef<Stage>(undefined);
   const stage = useMemo(() => {

@@ -16,7 +16,8 @@ export function HereNow({ stage, conversation }: { stage: Stage; conversation: C
     if (place) stage.revealPlace(place);
     else toast(`${address} is reading, and has no cursor in a message.`);
   };
-  if (here.length === 0) return null;
+  const more = conversation.presence.count - Math.min(here.length, MAX_AVATARS);
+  if (here.length + more === 0) return null;
   return (
     <div class="presence" role="group" aria-label="Here now">
       {here.slice(0, MAX_AVATARS).map((address) => (
@@ -24,7 +25,7 @@ export function HereNow({ stage, conversation }: { stage: Stage; conversation: C
           <Avatar address={address} here />
         </button>
       ))}
-      {here.length > MAX_AVATARS && <span class="more">+{here.length - MAX_AVATARS}</span>}
+      {more > 0 && <span class="more">+{more.toLocaleString()}</span>}
     </div>
   );
 }

@@ -66,7 +66,7 @@ export class Client {
     this.connection = new Connection(options, {
       opened: () => this.announcer.during(() => this.restore()),
       received: (message) => this.announcer.during(() => this.receive(message)),
-      stateChanged: () => this.announcer.tell(this.stateChanges),
+      stateChanged: () => this.stateChanged(),
       isLoading: () => [...this.conversations.values()].some((it) => it.awaitsSnapshot),
       isAnswered: () => this.subscriptions.areAnswered,
     });
@@ -173,6 +173,12 @@ export class Client {
     this.conversations.set(id, conversation);
     conversation.sendOpen();
     return conversation;
+  }
+
+  private stateChanged(): void {
+    if (this.state !== "connected")
+      for (const { presence } of this.conversations.values()) presence.doubt();
+    this.announcer.tell(this.stateChanges);
   }
 
   private saveStateChanged(id: string): void {

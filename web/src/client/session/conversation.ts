@@ -8,6 +8,7 @@ import type { Outgoing } from "./connection";
 import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
 import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
+import { OwnCursor } from "./own-cursor";
 import { type Place, placeIn, Presence, samePlace } from "./presence";
 import { invitation, roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
@@ -15,9 +16,6 @@ import { Takeover } from "./takeover";
 import { changesPeople } from "./turns";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
 import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
-
-const CURSOR_GAP_MS = 120;
-const CURSOR_REPEAT_MS = 5000;
 
 /**
  * - loading: waiting for a snapshot, at first or after a refusal. Any document is out of date.
@@ -79,8 +77,8 @@ export class Conversation {
   private place: Place | undefined;
   /** A page asks on every frame, and reading a long backlog takes many. */
   private earlier = { key: "", text: "" };
-  private cursorSentAt = -Infinity;
-  private cursorTimer: ReturnType<typeof setTimeout> | undefined;
+  private readonly cursor = new OwnCursor(this.presence, (read) => this.sendCursor(read));
+  private isPaused = false;
 
   constructor(
     readonly id: string,
@@ -149,6 +147,7 @@ export class Conversation {
     if (!this.document || this.access !== "open") throw new Error("The conversation is not open.");
     // An edit within an edit joins it, so that the ops stay in the order that they were made.
     if (this.edits) return change(this.edits);
+    this.resume();
     const edits = new Edits(this.document, this.parts.address);
     const { writer, head } = this;
     const { announcer, outbox } = this.parts;
@@ -216,12 +215,32 @@ export class Conversation {
   moveCursor(place: Place | undefined, byEdit = false): void {
     if (samePlace(place, this.place)) return;
     this.place = place;
-    if (!byEdit) this.scheduleCursor(this.cursorSentAt + CURSOR_GAP_MS - performance.now());
+    if (byEdit) this.cursor.movedByEdit();
+    else this.cursor.moved();
   }
 
   /** Raises the account's read mark. It may be lost, as any cursor may. `InboxNews.read` confirms it. */
   markRead(version: number): void {
-    this.sendCursor(version);
+    this.cursor.send(version);
+  }
+
+  /**
+   * Stops updates and leaves the room, but keeps the document, as for a tab that nobody sees. It does
+   * nothing while an edit is unsaved. `resume` ends it, and so does the next edit.
+   */
+  pause(): void {
+    const isAtRest = this.isSettled && !this.takeover && !this.awaitsSnapshot;
+    if (this.access !== "open" || !isAtRest || this.unsavedDeltas.length > 0) return;
+    this.isPaused = true;
+    this.cursor.stop();
+    this.presence.clear();
+    this.parts.subscriptions.close(this.id);
+  }
+
+  resume(): void {
+    if (!this.isPaused) return;
+    this.isPaused = false;
+    this.sendOpen();
   }
 
   /** Asks again for a conversation that the server closed. */
@@ -236,6 +255,7 @@ export class Conversation {
   }
 
   sendOpen(): void {
+    if (this.isPaused) return;
     this.awaitsCreation =
       this.access === "loading" && this.earlierBacklogs().some((it) => isCreation(it.submissions));
     if (this.awaitsCreation) this.parts.subscriptions.close(this.id);
@@ -243,7 +263,7 @@ export class Conversation {
     if (this.access !== "open") return;
     const { version, hash } = this.head;
     this.ask({ version: BigInt(version), hash, writer: BigInt(this.writer.id) });
-    this.scheduleCursor(0);
+    this.cursor.sendAfter(0);
     this.takeOver();
   }
 
@@ -253,6 +273,7 @@ export class Conversation {
 
   /** The outbox has been given an earlier writer's deltas for this conversation. */
   receiveBacklog(): void {
+    this.resume();
     // They may be what creates it.
     if (this.access === "notFound") this.reload();
     else if (this.access === "loading") this.sendOpen();
@@ -336,7 +357,7 @@ export class Conversation {
       const deletes = held.some(({ op }) => op.kind === "edit" && op.steps[0]?.kind === "delete");
       if (deletes || document.mayHideCopies(content, unseen, held)) {
         this.ask({ version: after, hash: this.head.hash });
-        this.scheduleCursor(0);
+        this.cursor.sendAfter(0);
         return;
       }
       this.parts.outbox.cameBack(writer.id, Number(number));
@@ -352,11 +373,12 @@ export class Conversation {
     this.takeOver();
   }
 
-  receiveCursors({ cursors }: wire.Cursors): void {
-    if (!this.document || this.access !== "open" || this.takeover) return;
-    for (const cursor of cursors) {
-      if (cursor.author !== this.parts.address) this.presence.receive(cursor, this.document);
-    }
+  receiveCursors(cursors: wire.Cursors): void {
+    const { document, presence } = this;
+    const { isLasting } = presence;
+    if (!document || this.access !== "open" || this.takeover) return;
+    presence.receive(cursors, document, this.parts.address);
+    if (isLasting && !presence.isLasting) this.cursor.sendAfter(0);
   }
 
   receiveStatus({ state, version, target, reason, vouched }: wire.Status): void {
@@ -422,6 +444,7 @@ export class Conversation {
     this.snapshotFor = undefined;
     this.leapFor = request.writer === undefined ? undefined : Number(request.writer);
     this.hasStatus = false;
+    this.presence.doubt();
     this.parts.subscriptions.open({ ...request, conversation: this.id, create });
   }
 
@@ -450,7 +473,7 @@ export class Conversation {
     const end = document.applyRemote(change);
     if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
     if (!end || mine) return;
-    this.presence.edited(change, end);
+    this.presence.edited(change, end, this.host.state === "live");
     for (const op of change.ops)
       if (op.kind === "edit") this.parts.announcer.tell(this.othersEdits, op.message);
   }
@@ -509,7 +532,8 @@ export class Conversation {
     this.document = document;
     this.access = "open";
     this.isRemoved = false;
-    this.scheduleCursor(0);
+    this.presence.doubt();
+    this.cursor.sendAfter(0);
     this.parts.announcer.tell(this.changes);
   }
 
@@ -523,18 +547,14 @@ export class Conversation {
   private stop(): void {
     this.takeover = undefined;
     this.snapshotFor = undefined;
-    clearTimeout(this.cursorTimer);
+    this.isPaused = false;
+    this.cursor.stop();
     this.place = this.interruptedAt = undefined;
     this.presence.clear();
   }
 
-  private scheduleCursor(delayMs: number): void {
-    clearTimeout(this.cursorTimer);
-    this.cursorTimer = setTimeout(() => this.sendCursor(), Math.max(0, delayMs));
-  }
-
-  private sendCursor(read = 0): void {
-    if (this.access !== "open") return;
+  private sendCursor(read: number): boolean {
+    if (this.access !== "open" || this.isPaused) return false;
     const { place } = this;
     const cursor = {
       author: this.parts.address,
@@ -545,9 +565,9 @@ export class Conversation {
       anchor: place?.message.items.positionAfter(place.anchor),
       head: place?.message.items.positionAfter(place.head),
       read: BigInt(read),
+      lasting: !this.presence.isLasting,
     };
     this.parts.send({ case: "cursors", value: { conversation: this.id, cursors: [cursor] } });
-    this.cursorSentAt = performance.now();
-    this.scheduleCursor(CURSOR_REPEAT_MS);
+    return true;
   }
 }

@@ -22,29 +22,94 @@ export interface Peer {
   readonly place: Place | undefined;
   /** The writer's last delta that `place` accounts for. */
   readonly number: number;
+  /** Whether the server shows them. Otherwise they are known only by their typing. */
+  readonly isShown: boolean;
+  /** Both are by `performance.now`. */
   readonly seenMs: number;
   readonly movedMs: number;
 }
 
-/** Who else is here, and where. An edit moves its writer's cursor, so typing needs no messages. */
+/**
+ * Who else is here, and where. An edit moves its writer's cursor, so typing needs no messages.
+ * Cursors expire until the server sends its whole list, which a node of 0.5.0 never does.
+ */
 export class Presence {
+  /** Whether cursors need no repeats, either way. */
+  isLasting = false;
+  private unshown = 0;
+  /** The account's own writers that the server shows. With none, it is among the unshown. */
+  private readonly own = new Set<bigint>();
+  /** Until cursors have come, an update may be old history. */
+  private isCurrent = false;
   private readonly byWriter = new Map<number, Peer>();
   private sweeper: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly expired: () => void) {}
 
+  /** In a crowd, 32 at most, and those who type. */
   get peers(): Peer[] {
     return [...this.byWriter.values()];
   }
 
-  receive(cursor: wire.Cursor, document: LocalDocument): void {
+  /** How many other people are here, among `peers` or not. */
+  get count(): number {
+    const people = (peers: Peer[]) => new Set(peers.map(({ author }) => author)).size;
+    const { peers } = this;
+    const unshown = this.own.size > 0 ? this.unshown : this.unshown - 1;
+    return Math.max(people(peers), people(peers.filter(({ isShown }) => isShown)) + unshown);
+  }
+
+  /** It leaves out the account's own cursors. */
+  receive({ cursors, others, whole }: wire.Cursors, document: LocalDocument, me: string): void {
+    if (others === undefined) this.doubt();
+    this.isCurrent = true;
+    this.isLasting ||= whole;
+    this.unshown = others ?? 0;
+    if (whole) {
+      this.own.clear();
+      const shown = new Set(cursors.map(({ writer }) => Number(writer)));
+      for (const { writer } of this.peers) if (!shown.has(writer)) this.byWriter.delete(writer);
+    }
+    for (const cursor of cursors) {
+      if (cursor.author !== me) this.move(cursor, document);
+      else if (cursor.gone) this.own.delete(cursor.writer);
+      else this.own.add(cursor.writer);
+    }
+  }
+
+  edited({ author, writer, number }: Change, { message, item }: EditEnd, isLive: boolean): void {
+    const known = this.byWriter.get(writer);
+    // Old history, read while catching up, does not show that its writers are here.
+    if (!known && !(isLive && this.isCurrent)) return;
+    const now = performance.now();
+    const place = { message, anchor: item, head: item };
+    const isShown = known?.isShown ?? false;
+    this.put({ author, writer, place, number, isShown, seenMs: now, movedMs: now });
+  }
+
+  /** The server may no longer say what becomes of them. */
+  doubt(): void {
+    const { isLasting } = this;
+    this.isLasting = this.isCurrent = false;
+    this.unshown = 0;
+    if (isLasting) for (const peer of this.peers) this.put({ ...peer, seenMs: performance.now() });
+  }
+
+  clear(): void {
+    this.byWriter.clear();
+    this.doubt();
+    clearTimeout(this.sweeper);
+    this.sweeper = undefined;
+  }
+
+  private move(cursor: wire.Cursor, document: LocalDocument): void {
     const { author } = cursor;
     const writer = Number(cursor.writer);
     if (cursor.gone) {
       this.byWriter.delete(writer);
       return;
     }
-    const now = Date.now();
+    const now = performance.now();
     const known = this.byWriter.get(writer);
     const message = document.message(Number(cursor.message));
     const place = message && {
@@ -54,36 +119,28 @@ export class Presence {
     };
     const number = Number(cursor.number);
     if (known && (number < known.number || samePlace(known.place, place))) {
-      this.put({ ...known, seenMs: now });
+      this.put({ ...known, isShown: true, seenMs: now });
     } else {
-      this.put({ author, writer, place, number, seenMs: now, movedMs: now });
+      this.put({ author, writer, place, number, isShown: true, seenMs: now, movedMs: now });
     }
-  }
-
-  edited({ author, writer, number, timeMs }: Change, { message, item }: EditEnd): void {
-    const now = Date.now();
-    // Old history, read while catching up, does not show that its writers are here.
-    if (!this.byWriter.has(writer) && now - timeMs > EXPIRY_MS) return;
-    const place = { message, anchor: item, head: item };
-    this.put({ author, writer, place, number, seenMs: now, movedMs: now });
-  }
-
-  clear(): void {
-    this.byWriter.clear();
-    clearTimeout(this.sweeper);
-    this.sweeper = undefined;
   }
 
   private put(peer: Peer): void {
     if (this.byWriter.size >= MAX_PEERS && !this.byWriter.has(peer.writer)) return;
     this.byWriter.set(peer.writer, peer);
-    this.sweeper ??= setTimeout(() => this.sweep(), SWEEP_MS);
+    if (this.mayExpire(peer)) this.sweeper ??= setTimeout(() => this.sweep(), SWEEP_MS);
+  }
+
+  private mayExpire({ isShown }: Peer): boolean {
+    return !isShown || !this.isLasting;
   }
 
   private sweep(): void {
-    const silent = this.peers.filter((peer) => Date.now() - peer.seenMs > EXPIRY_MS);
+    const doubtful = this.peers.filter((peer) => this.mayExpire(peer));
+    const silent = doubtful.filter((peer) => performance.now() - peer.seenMs > EXPIRY_MS);
     for (const peer of silent) this.byWriter.delete(peer.writer);
-    this.sweeper = this.byWriter.size > 0 ? setTimeout(() => this.sweep(), SWEEP_MS) : undefined;
+    this.sweeper =
+      doubtful.length > silent.length ? setTimeout(() => this.sweep(), SWEEP_MS) : undefined;
     if (silent.length > 0) this.expired();
   }
 }

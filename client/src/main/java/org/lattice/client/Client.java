@@ -313,6 +313,10 @@ public final class Client {
     connection.flush();
   }
 
+  void disconnected() {
+    conversations.values().forEach(OpenConversation::disconnected);
+  }
+
   String token() {
     return credentials.token();
   }

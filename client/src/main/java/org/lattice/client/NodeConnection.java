@@ -114,6 +114,7 @@ final class NodeConnection {
     Attempt ended = attempt;
     attempt = null;
     if (ended != null) {
+      client.disconnected();
       ended.socket.close();
     }
   }

@@ -128,6 +128,9 @@ public final class OpenConversation {
    */
   public long edit(Consumer<Editor> changes) {
     checkEditable();
+    if (presence != null) {
+      presence.edited();
+    }
     if (editing != null) {
       // An edit within an edit joins it, so that the operations stay in the order they were made.
       Editor outer = editing;
@@ -210,9 +213,14 @@ public final class OpenConversation {
     }
   }
 
-  /** Other writers' selections, as they stand in the document now. */
+  /** Other writers' selections, as they stand in the document now. A server shows 32 at most. */
   public List<RemoteCursor> cursors() {
     return presence == null ? List.of() : presence.others();
+  }
+
+  /** How many more people are present than {@link #cursors} shows. */
+  public int unshownCount() {
+    return presence == null ? 0 : presence.unshownCount();
   }
 
   /** Stops updates. Unsaved edits are still sent, and the listener still hears their answers. */
@@ -252,6 +260,15 @@ public final class OpenConversation {
       open.setVersion(leastVersion);
     }
     client.subscriptions().open(open);
+    if (presence != null) {
+      presence.renew();
+    }
+  }
+
+  void disconnected() {
+    if (presence != null) {
+      presence.doubt();
+    }
   }
 
   private void unsubscribe() {

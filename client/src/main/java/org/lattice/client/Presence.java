@@ -13,7 +13,10 @@ import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 
-/** The cursors of one document. Its timers run only while there is a cursor to repeat or drop. */
+/**
+ * The cursors of one document. They are repeated and expire until the server sends its whole list,
+ * which a node of 0.5.0 never does. From then on they last, and no timer runs.
+ */
 final class Presence {
   private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(12);
@@ -34,7 +37,15 @@ final class Presence {
   /** Least recently heard first. */
   private final LinkedHashMap<WriterId, Selection> others = new LinkedHashMap<>();
 
+  private boolean lasting;
+  private int unshownCount;
+  private boolean isShown;
   private @Nullable Selection own;
+
+  /** Set from an edit until the typing has paused, when newcomers need to know where it ended. */
+  private Loop.@Nullable Timer settling;
+
+  private long editedNanos;
 
   /** Unless 0, a read mark for the next announcement. */
   private long read;
@@ -59,15 +70,41 @@ final class Presence {
             : List.of(document.anchor(message, anchor), document.anchor(message, head));
     dropOwn();
     own = new Selection(message, ends, loop.nanos());
-    announcement = loop.schedule(0, this::announce);
+    announceAfter(0);
   }
 
   void markRead() {
-    if (announcement != null) {
+    if (own != null) {
       read = conversation.version();
-      announcement.cancel();
-      announcement = loop.schedule(0, this::announce);
+      announceAfter(0);
     }
+  }
+
+  void edited() {
+    editedNanos = loop.nanos();
+    if (settling == null && lasting && own != null && own.message != 0) {
+      settling = loop.schedule(REPEAT_NANOS, this::settle);
+    }
+  }
+
+  /** The server may no longer have this cursor, or say what becomes of the others. */
+  void doubt() {
+    if (lasting) {
+      lasting = false;
+      unshownCount = 0;
+      others.replaceAll((_, it) -> new Selection(it.message, it.ends, loop.nanos()));
+      awaitExpiry();
+    }
+  }
+
+  /** After an Open. */
+  void renew() {
+    doubt();
+    announceAfter(0);
+  }
+
+  int unshownCount() {
+    return Math.max(0, own != null && !isShown ? unshownCount - 1 : unshownCount);
   }
 
   void hide() {
@@ -102,9 +139,20 @@ final class Presence {
   }
 
   void receive(Cursors cursors) {
+    if (cursors.getWhole()) {
+      lasting = true;
+      isShown = false;
+      others.values().forEach(Selection::release);
+      others.clear();
+    } else if (lasting && !cursors.hasOthers()) {
+      renew();
+    }
+    unshownCount = cursors.getOthers();
     for (Cursor cursor : cursors.getCursorsList()) {
       WriterId who = new WriterId(cursor.getAuthor(), cursor.getWriter());
-      if (!who.equals(writer.id())) {
+      if (who.equals(writer.id())) {
+        isShown = !cursor.getGone();
+      } else {
         Selection old = others.remove(who);
         if (old != null) {
           old.release();
@@ -134,7 +182,7 @@ final class Presence {
   }
 
   private void awaitExpiry() {
-    if (expiry == null && !others.isEmpty()) {
+    if (!lasting && expiry == null && !others.isEmpty()) {
       long due = others.firstEntry().getValue().atNanos + EXPIRY_NANOS;
       expiry = loop.schedule(Math.max(0, due - loop.nanos()), this::expire);
     }
@@ -143,13 +191,35 @@ final class Presence {
   private void expire() {
     expiry = null;
     int before = others.size();
-    while (!others.isEmpty()
+    while (!lasting
+        && !others.isEmpty()
         && loop.nanos() - others.firstEntry().getValue().atNanos >= EXPIRY_NANOS) {
       others.pollFirstEntry().getValue().release();
     }
     awaitExpiry();
     if (others.size() < before) {
       listener.cursorsChanged(conversation);
+    }
+  }
+
+  private void settle() {
+    long left = editedNanos + REPEAT_NANOS - loop.nanos();
+    settling = left > 0 ? loop.schedule(left, this::settle) : null;
+    if (left <= 0) {
+      announceAfter(0);
+    }
+  }
+
+  private void announceAfter(long nanos) {
+    if (announcement != null) {
+      announcement.cancel();
+    }
+    announcement = loop.schedule(nanos, this::announce);
+  }
+
+  private void repeat() {
+    if (!lasting) {
+      announce();
     }
   }
 
@@ -163,14 +233,15 @@ final class Presence {
       announcement = loop.schedule(gathering, this::announce);
       return;
     }
-    Cursor.Builder cursor = Cursor.newBuilder().setMessage(own.message).setRead(read);
+    Cursor.Builder cursor =
+        Cursor.newBuilder().setMessage(own.message).setRead(read).setLasting(!lasting);
     read = 0;
     if (!own.ends.isEmpty()) {
       cursor.setAnchor(own.ends.getFirst().itemPosition());
       cursor.setHead(own.ends.getLast().itemPosition());
     }
     send(cursor);
-    announcement = loop.schedule(REPEAT_NANOS, this::announce);
+    announcement = lasting ? null : loop.schedule(REPEAT_NANOS, this::repeat);
   }
 
   private void send(Cursor.Builder cursor) {

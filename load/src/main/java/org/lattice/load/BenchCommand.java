@@ -145,6 +145,9 @@ public final class BenchCommand implements Callable<Integer> {
     long sockets =
         plan.clients().size()
             + standbys(plan)
+            + (scenarioOptions.likeBrowsers
+                ? plan.clients().stream().filter(plan::isMeasured).count()
+                : 0)
             + (long) domains.count() * Filling.AT_ONCE
             + 8L * (domains.ofNodes().size() + domains.standIns().size());
     long standInFiles =

@@ -11,9 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.RemoteCursor;
+import org.lattice.document.Role;
 import org.lattice.domain.lead.Leader;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Cursor;
@@ -89,7 +92,7 @@ class PresenceTest extends Story {
     assertThat(authors(carol)).containsExactly(ALICE);
 
     federation.linkDown(A);
-    federation.runFor(ofSeconds(13));
+    federation.runFor(ofSeconds(15));
     assertThat(authors(carol)).isEmpty();
     federation.heal(A);
   }
@@ -125,8 +128,8 @@ class PresenceTest extends Story {
             requireNonNull(federation.domain(B).leader().domain().services())
                 .leadership()
                 .leader());
-    leader.exchange().fromNode(cursorOf(CAROL));
-    leader.exchange().fromNode(cursorOf("eve@b.test"));
+    leader.exchange().fromNode(7, cursorOf(CAROL));
+    leader.exchange().fromNode(8, cursorOf("eve@b.test"));
     federation.runFor(ofSeconds(2));
 
     assertThat(authors(alice)).containsExactly(BEA);
@@ -158,8 +161,10 @@ class PresenceTest extends Story {
       federation.runFor(ofMillis(100));
     }
 
-    assertThat(reader.cursors()).hasSize(300);
-    assertThat(heard).hasSizeLessThanOrEqualTo(26).allMatch(some -> some.getCursorsCount() <= 32);
+    assertThat(reader.cursors()).hasSize(32);
+    assertThat(heard)
+        .hasSizeLessThanOrEqualTo(27)
+        .allMatch(some -> some.getCursorsList().stream().filter(it -> !it.getGone()).count() <= 32);
     crowd.forEach(OpenConversation::close);
   }
 
@@ -178,6 +183,104 @@ class PresenceTest extends Story {
     assertThat(heartbeatsInAMinute()).isGreaterThanOrEqualTo(before - 2).isPositive();
     assertThat(carol.cursors()).hasSize(20);
     readers.forEach(OpenConversation::close);
+  }
+
+  @Test
+  void aCrowdIsCountedOnEveryDomainAndWhoeverMovesIsShown() {
+    List<OpenConversation> crowd = gather(150);
+    alice.showCursor(0, 0, 0);
+    federation.runFor(ofSeconds(10));
+    for (OpenConversation one : List.of(alice, crowd.getFirst(), crowd.getLast())) {
+      assertThat(one.cursors()).hasSizeBetween(31, 32);
+      assertThat(one.cursors().size() + one.unshownCount()).isEqualTo(150);
+    }
+
+    crowd.getLast().showCursor(FIRST_MESSAGE, 0, 1);
+    federation.runFor(ofSeconds(2));
+    RemoteCursor moved = new RemoteCursor(crowd.getLast().writer(), FIRST_MESSAGE, 0, 1);
+    assertThat(alice.cursors()).contains(moved);
+    assertThat(crowd.get(148).cursors()).contains(moved);
+
+    crowd.subList(10, 150).forEach(OpenConversation::close);
+    federation.runFor(ofSeconds(6));
+    assertThat(alice.cursors()).hasSize(10);
+    assertThat(alice.unshownCount()).isZero();
+    crowd.forEach(OpenConversation::close);
+  }
+
+  @Test
+  void whoRestsSendsAndGetsNoCursorsAndStaysPresent() {
+    List<Object> traffic = new ArrayList<>();
+    ClientListener counter =
+        new ClientListener() {
+          @Override
+          public void sent(ClientMessage message) {
+            traffic.add(message);
+          }
+
+          @Override
+          public void received(ServerMessage message) {
+            traffic.add(message);
+          }
+        };
+    OpenConversation bea = federation.user(BEA, 0, counter).open(PAD);
+    List.of(alice, bob, bea).forEach(one -> one.showCursor(FIRST_MESSAGE, 0, 1));
+    federation.runFor(ofSeconds(5));
+    traffic.clear();
+
+    for (int second = 0; second < 300; second++) {
+      federation.runFor(ofSeconds(1));
+      assertThat(authors(bea)).containsExactlyInAnyOrder(ALICE, BOB);
+      // Carol has shown no cursor, so her client drops any that is not repeated.
+      assertThat(authors(carol)).containsExactlyInAnyOrder(ALICE, BOB, BEA);
+    }
+    assertThat(traffic).isEmpty();
+  }
+
+  @Test
+  void aNewcomerSeesWhereTypingEnded() {
+    bob.showCursor(FIRST_MESSAGE, 1, 1);
+    federation.runFor(ofSeconds(1));
+    bob.edit(edit -> edit.insert(FIRST_MESSAGE, 0, "123"));
+    federation.runFor(ofSeconds(7));
+
+    OpenConversation bea = federation.user(BEA).open(PAD);
+    bea.showCursor(0, 0, 0);
+    federation.runFor(ofSeconds(1));
+
+    assertThat(bea.cursors()).containsExactly(new RemoteCursor(bob.writer(), FIRST_MESSAGE, 4, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {A, B, C})
+  void everyoneIsBackSoonAfterALeaderIsLost(String domain) {
+    List<OpenConversation> all = List.of(alice, bob, carol);
+    all.forEach(one -> one.showCursor(0, 0, 0));
+    federation.runFor(ofSeconds(7));
+
+    SimulatedNode leader = federation.domain(domain).leader();
+    leader.losePower();
+    federation.runFor(ofSeconds(12));
+
+    assertThat(all).allSatisfy(one -> assertThat(one.cursors()).hasSize(2));
+    leader.restart();
+  }
+
+  /** So many more people of two domains, who are all present. */
+  private List<OpenConversation> gather(int count) {
+    List<String> addresses =
+        IntStream.range(0, count).mapToObj(i -> "p" + i + "@" + (i % 2 == 0 ? B : C)).toList();
+    addresses.forEach(federation::account);
+    alice.edit(edit -> addresses.forEach(address -> edit.setParticipant(address, Role.READER)));
+    converge();
+    List<OpenConversation> crowd = new ArrayList<>();
+    for (String address : addresses) {
+      User user = federation.user(address, crowd.size() % 3, ClientListener.NONE);
+      crowd.add(user.client().open(PAD, new Told()));
+    }
+    federation.await("all are in", () -> crowd.stream().allMatch(OpenConversation::isEditable));
+    crowd.forEach(one -> one.showCursor(0, 0, 0));
+    return crowd;
   }
 
   /** On Carol's domain. */

@@ -19,6 +19,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.passage.ToGateway;
+import org.lattice.domain.presence.Reports;
 import org.lattice.domain.presence.Room;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.tracing.Tracing;
@@ -28,7 +29,6 @@ import org.lattice.platform.meter.Stage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Closed;
-import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -83,8 +83,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     /** {@code shown} is how far its viewers have been brought while it was catching up. */
     Status status(ConversationCopy copy, long shown);
 
-    /** Passes a cursor to the other nodes and domains. */
-    void share(String conversation, Cursor cursor);
+    /** The way of its viewers' cursors to the other nodes and domains. */
+    Reports reports();
 
     /** Nobody uses the view any more. */
     void closed(ConversationCopy copy);
@@ -142,7 +142,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
             List.of(copy.id()),
             address,
             () -> {
-              if (!copy.hosted() && hasViewers()) {
+              if (!copy.hosted() && !viewers.isEmpty()) {
                 showStatus();
               }
               done.run();
@@ -174,27 +174,29 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   @Override
-  public boolean hasViewers() {
-    return !viewers.isEmpty();
+  public int viewerCount() {
+    return viewers.size();
   }
 
   /** Made when the first cursor appears. */
   Room room() {
     load();
     if (room == null) {
-      room = new Room(parts.loop(), copy.id(), this);
+      room = new Room(parts.loop(), copy.id(), this, owner.reports());
     }
     return room;
   }
 
-  @Override
-  public void show(Cursors cursors, long delayNanos) {
-    live.send(new ToGateway.Presence(cursors, delayNanos));
+  void newLeader() {
+    submissions.sendAgain();
+    if (room != null) {
+      room.newLeader();
+    }
   }
 
   @Override
-  public void share(Cursor cursor) {
-    owner.share(copy.id(), cursor);
+  public void show(Cursors cursors, long delayNanos, boolean repeat) {
+    live.send(new ToGateway.Presence(cursors, delayNanos, repeat));
   }
 
   void add(Viewer viewer) {
@@ -204,6 +206,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       holders.add(address);
     } else {
       viewer.asStranger = holders.claimForStranger(address);
+    }
+    if (room != null) {
+      room.entered();
     }
     admission.add(viewer);
   }

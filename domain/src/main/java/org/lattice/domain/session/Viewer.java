@@ -11,15 +11,17 @@ import org.lattice.domain.current.HostQuestion;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToGateway.Shown;
 import org.lattice.domain.passage.ToShard;
+import org.lattice.domain.presence.Room;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursor;
+import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's interest in one conversation. */
-final class Viewer {
+final class Viewer implements Room.Guest {
   private static final long MARK_GAP_NANOS = SECOND;
 
   /** A viewer passes through these in order, skipping those that do not apply. */
@@ -98,6 +100,16 @@ final class Viewer {
       readNanos = now;
       session.markRead(view.copy(), version);
     }
+  }
+
+  @Override
+  public boolean isLive() {
+    return state == State.LIVE;
+  }
+
+  @Override
+  public void greet(Cursors whole) {
+    tell(ServerMessage.newBuilder().setCursors(whole));
   }
 
   void tell(ServerMessage.Builder message) {

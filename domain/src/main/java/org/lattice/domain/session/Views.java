@@ -31,7 +31,7 @@ import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Vouchings;
-import org.lattice.domain.presence.CursorQueue;
+import org.lattice.domain.presence.Reports;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -41,7 +41,6 @@ import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Trace;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.protocol.proto.ClientProto.Status;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -53,14 +52,13 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private static final long TARGET_GAP_NANOS = 500 * MILLI;
   private static final int TARGETS_PER_QUESTION = 2048;
   private static final ByteString RECOVERY = ByteString.copyFrom(Keys.RECOVERY.of());
-  private static final long CURSOR_GAP_NANOS = 100 * MILLI;
 
   private final SessionParts parts;
   private final Ledger ledger;
   private final Leadership leadership;
   private final View.Limits limits;
   private final View.Owner owner = new Owner();
-  private final CursorQueue cursors;
+  private final Reports reports;
   private final Copies copies;
   private final Targets targets;
   private final Alarm targetCheck;
@@ -84,12 +82,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     this.targetCheck = new Alarm(loop, this::checkTargets);
     this.checkedNanos = loop.nanos() - TARGET_GAP_NANOS;
     // By the turn after a barrier, the viewers whose tokens had ended have left.
-    this.cursors =
-        new CursorQueue(
-            loop,
-            CURSOR_GAP_NANOS,
-            task -> parts.barrier(() -> loop.execute(task)),
-            leadership::share);
+    this.reports =
+        new Reports(loop, task -> parts.barrier(() -> loop.execute(task)), leadership::share);
   }
 
   public int count() {
@@ -158,12 +152,12 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void newLeader() {
-    List.copyOf(views.values()).forEach(view -> view.submissions().sendAgain());
+    List.copyOf(views.values()).forEach(View::newLeader);
   }
 
   @Override
   public void cursors(Cursors heard) {
-    tell(heard.getConversation(), view -> view.room().heard(heard.getCursorsList()));
+    tell(heard.getConversation(), view -> view.room().heard(heard));
   }
 
   @Override
@@ -287,8 +281,8 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
     }
 
     @Override
-    public void share(String conversation, Cursor cursor) {
-      cursors.add(conversation, cursor);
+    public Reports reports() {
+      return reports;
     }
 
     @Override

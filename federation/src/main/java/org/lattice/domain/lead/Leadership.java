@@ -217,7 +217,7 @@ public final class Leadership implements Ledger.Listener {
   public void share(List<Cursors> all) {
     for (Cursors cursors : all) {
       if (leader != null) {
-        leader.exchange().fromNode(cursors);
+        leader.exchange().fromNode(seats.own(), cursors);
       } else {
         next.addShared(cursors);
         added(cursors.getSerializedSize());
@@ -302,6 +302,11 @@ public final class Leadership implements Ledger.Listener {
       }
     } else {
       receive(note);
+      if (leader != null && note.getTerm() >= term) {
+        for (Cursors cursors : note.getSharedList()) {
+          leader.exchange().fromNode(sibling, cursors);
+        }
+      }
     }
   }
 
@@ -314,7 +319,6 @@ public final class Leadership implements Ledger.Listener {
       note.getWantedList().forEach(id -> withRow(id, () -> want(id)));
       note.getOpenedList().forEach(id -> withRow(id, () -> opened(id)));
       note.getWatchedList().forEach(leader::watched);
-      note.getSharedList().forEach(leader.exchange()::fromNode);
     } else if (note.getCommandsCount()
                 + note.getWantedCount()
                 + note.getOpenedCount()

@@ -3,14 +3,15 @@ package org.lattice.domain.presence;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.protobuf.UnknownFieldSet;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
-import org.lattice.document.WriterId;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
@@ -18,252 +19,204 @@ import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 
 /**
- * The cursors of one conversation on one node. Cursors travel as their clients sent them; only
- * here, just before they are shown, are they mapped to the version that the viewers hold.
- *
- * <p>Most cursors that arrive are repeats, which only keep their writer present. The room repeats
- * them all together, in frames that the viewers get anyway.
+ * One conversation's presence on one node. It reports its own viewers to the leader, and shows them
+ * what changes in the leader's list. A viewer that has not asked for lasting cursors drops them
+ * after 12 s, so for it they are repeated, in frames that it gets anyway.
  */
 public final class Room {
   private static final long GAP_NANOS = 200 * MILLI;
-  private static final long EXPIRY_NANOS = 12 * SECOND;
-  private static final long REPEAT_NANOS = 4 * SECOND;
 
-  /** With {@link #REPEAT_NANOS}, well within the time after which a client drops a cursor. */
+  /** With {@link Feed#REPEAT_NANOS}, well within the time after which a client drops a cursor. */
   private static final long REPEAT_DELAY_NANOS = 4 * SECOND;
 
   /** Those who watch typing get a frame this often. */
   private static final long MOVE_DELAY_NANOS = 400 * MILLI;
 
-  private static final long NEW_WRITER_GAP_NANOS = SECOND;
-
-  /** After this long without the deltas that it counts, a cursor is shown without a position. */
-  private static final long PATIENCE_NANOS = SECOND;
+  /** Every client gets a frame this often, so a new count costs a crowd no writes. */
+  private static final long COUNT_DELAY_NANOS = 10 * SECOND;
 
   private final Loop loop;
   private final String conversation;
   private final Audience audience;
+  private final Reports reports;
+
+  // This node's viewers.
+  private final Roster own = new Roster();
+  private final Feed toLeader = new Feed(false);
+  private final Alarm renewal;
+  private final Set<Guest> lasting = new HashSet<>(2);
+  private final Set<Guest> ungreeted = new LinkedHashSet<>(2);
+  private long departures;
+
+  // Everyone, as the leader has said and the viewers have been shown.
+  private final Roster present = new Roster();
+  private final Display display;
   private final Batcher batcher;
-  private final Alarm sweep;
+  private final Alarm nextLook;
+  private int shownOthers;
   private long repeatedNanos;
 
-  /** The cursor of each of this node's viewers that has one. */
-  private final Map<Object, Timed> own = new LinkedHashMap<>();
-
-  /** What was last heard of each writer, longest ago first. */
-  private final LinkedHashMap<WriterId, Timed> present = new LinkedHashMap<>();
-
-  private final LinkedHashMap<WriterId, Unshown> unshown = new LinkedHashMap<>();
-
-  /** A conversation's viewers on this node, and their way to everyone else. */
+  /** A conversation's viewers on this node. */
   public interface Audience {
     /** At the version that they have been sent, or null while it is not to be had. */
     @Nullable Conversation document();
 
-    boolean hasViewers();
+    int viewerCount();
 
-    /** It may wait so long for another frame to carry it. */
-    void show(Cursors cursors, long delayNanos);
-
-    void share(Cursor cursor);
+    /**
+     * It may wait so long for another frame to carry it. Lasting cursors need no {@code repeat}.
+     */
+    void show(Cursors cursors, long delayNanos, boolean repeat);
   }
 
-  private record Timed(Cursor cursor, long nanos) {}
+  /** One viewer. */
+  public interface Guest {
+    /** Whether it holds the audience's document. */
+    boolean isLive();
 
-  /**
-   * A cursor may overtake the deltas that it counts. Someone who keeps typing would then never be
-   * shown, so the oldest waits beside the newest.
-   */
-  private record Unshown(Timed oldest, Timed newest, boolean news) {}
+    void greet(Cursors whole);
+  }
 
-  public Room(Loop loop, String conversation, Audience audience) {
+  public Room(Loop loop, String conversation, Audience audience, Reports reports) {
     this.loop = loop;
     this.conversation = conversation;
     this.audience = audience;
+    this.reports = reports;
+    this.display = new Display(loop);
     this.batcher = new Batcher(loop, GAP_NANOS, this::show);
-    this.sweep = new Alarm(loop, this::sweep);
+    this.nextLook = new Alarm(loop, batcher::request);
+    this.renewal = new Alarm(loop, () -> reports.add(this));
     this.repeatedNanos = loop.nanos();
   }
 
-  static Cursor signed(Cursor cursor, String author) {
-    if (cursor.getAuthor().equals(author)
-        && cursor.getRead() == 0
-        && cursor.getUnknownFields().getSerializedSize() == 0) {
-      return cursor;
-    }
-    return cursor.toBuilder()
-        .setAuthor(author)
-        .clearRead()
-        .setUnknownFields(UnknownFieldSet.getDefaultInstance())
-        .build();
-  }
-
   /** A viewer's own cursor, whoever it names as its author. A viewer has one at a time. */
-  public void moved(Object viewer, String address, Cursor sent) {
-    Cursor cursor = signed(sent, address);
-    Timed before = own.get(viewer);
-    long since = loop.nanos();
-    if (before != null && before.cursor().getWriter() == cursor.getWriter()) {
-      since = before.nanos();
-    } else if (before != null) {
-      if (since - before.nanos() < NEW_WRITER_GAP_NANOS) {
-        return; // Or one client could fill the room.
-      }
-      left(viewer);
-    } else {
-      repeat(true);
-    }
-    own.put(viewer, new Timed(cursor, since));
-    audience.share(cursor);
-  }
-
-  public void left(Object viewer) {
-    Timed last = own.remove(viewer);
-    if (last != null) {
-      audience.share(last.cursor().toBuilder().setGone(true).build());
-    }
-  }
-
-  /** From anywhere, this node included. */
-  public void heard(List<Cursor> cursors) {
-    Conversation document = audience.hasViewers() ? audience.document() : null;
-    if (document == null) {
-      return;
-    }
-    long now = loop.nanos();
-    boolean newcomer = false;
-    for (Cursor cursor : cursors) {
-      WriterId writer = CursorQueue.writer(cursor);
-      Timed before = present.remove(writer);
-      Timed heard = new Timed(cursor, now);
-      if (cursor.getGone()) {
-        if (before != null) {
-          queue(writer, heard, true);
-        }
-      } else if (document.role(cursor.getAuthor()) != null
-          && present.size() < CursorQueue.MOST_PER_CONVERSATION) {
-        present.put(writer, heard);
-        if (before == null || hasMoved(before.cursor(), cursor)) {
-          queue(writer, heard, true);
-        }
-        if (before == null) {
-          newcomer = true;
-          sweep.roughlyWithin(REPEAT_NANOS);
-        }
-      }
-    }
-    if (newcomer) {
-      // It need not wait for the clients' next repeats to see who is here.
-      own.values().forEach(timed -> audience.share(timed.cursor()));
-    }
-  }
-
-  private static boolean hasMoved(Cursor before, Cursor now) {
-    return before.getMessage() != now.getMessage()
-        || before.getAnchor() != now.getAnchor()
-        || before.getHead() != now.getHead()
-        || before.getNumber() != now.getNumber()
-        || (now.getMessage() != 0 && before.getVersion() != now.getVersion());
-  }
-
-  private void sweep() {
-    long now = loop.nanos();
-    while (!present.isEmpty() && now - present.firstEntry().getValue().nanos() >= EXPIRY_NANOS) {
-      var silent = present.pollFirstEntry();
-      Cursor gone = silent.getValue().cursor().toBuilder().setGone(true).build();
-      queue(silent.getKey(), new Timed(gone, now), true);
-    }
-    if (now - repeatedNanos >= REPEAT_NANOS) {
-      repeat(false);
-    }
-    if (!present.isEmpty()) {
-      long expiry = present.firstEntry().getValue().nanos() + EXPIRY_NANOS;
-      sweep.roughlyWithin(Math.min(expiry, repeatedNanos + REPEAT_NANOS) - now);
-    }
-  }
-
-  /** It is news to a viewer who has just come. */
-  private void repeat(boolean news) {
-    repeatedNanos = loop.nanos();
-    present.forEach((writer, cursor) -> queue(writer, cursor, news));
-  }
-
-  private void queue(WriterId writer, Timed cursor, boolean news) {
-    Unshown before = unshown.get(writer);
-    if (before != null || unshown.size() < CursorQueue.MOST_PER_CONVERSATION) {
-      unshown.put(
-          writer,
-          before == null
-              ? new Unshown(cursor, cursor, news)
-              : new Unshown(before.oldest(), cursor, news || before.news()));
+  public void moved(Guest viewer, String address, Cursor sent) {
+    if (sent.getLasting()) {
+      lasting.add(viewer);
+      ungreeted.add(viewer);
       batcher.request();
+    }
+    if (sent.getGone()) {
+      withdraw(viewer);
+    } else if (own.put(viewer, Roster.signed(sent, address), loop.nanos())) {
+      reports.add(this);
+    }
+  }
+
+  /** A viewer has come, which may never send a cursor, and is then owed repeats. */
+  public void entered() {
+    nextLook.roughlyWithin(SECOND);
+  }
+
+  public void left(Guest viewer) {
+    lasting.remove(viewer);
+    ungreeted.remove(viewer);
+    withdraw(viewer);
+  }
+
+  public void newLeader() {
+    if (own.size() > 0) {
+      toLeader.ask();
+      reports.add(this);
+    }
+  }
+
+  /** From the leader. */
+  public void heard(Cursors cursors) {
+    boolean wasWhole = present.isWhole();
+    if (present.hear(cursors, loop.nanos())) {
+      batcher.request();
+    }
+    if (wasWhole && !present.isWhole()) {
+      newLeader();
+    }
+  }
+
+  /** What is due for the leader, less those who go before it is fetched. */
+  Optional<Supplier<Cursors>> report() {
+    long now = loop.nanos();
+    Cursors list = Roster.sum(List.of(own), now).setConversation(conversation).build();
+    Cursors.Builder next = toLeader.next(list, present.isWhole(), now);
+    if (own.size() > 0) {
+      renewal.roughlyWithin(toLeader.dueNanos() - now);
+    } else {
+      renewal.cancel();
+    }
+    long before = departures;
+    return Optional.ofNullable(next)
+        .map(due -> due.setAsks(!present.isWhole() && own.size() > 0).build())
+        .map(due -> () -> departures == before ? due : withoutDeparted(due));
+  }
+
+  private Cursors withoutDeparted(Cursors list) {
+    List<Cursor> left = new ArrayList<>(list.getCursorsList());
+    left.removeIf(cursor -> !cursor.getGone() && !own.has(Roster.writer(cursor)));
+    return list.toBuilder().clearCursors().addAllCursors(left).build();
+  }
+
+  private void withdraw(Guest viewer) {
+    if (own.remove(viewer)) {
+      departures++;
+      reports.add(this);
     }
   }
 
   private void show() {
-    Conversation document = audience.hasViewers() ? audience.document() : null;
-    if (document == null) {
-      unshown.clear();
+    if (audience.viewerCount() == 0) {
+      nextLook.cancel();
       return;
     }
-    List<Cursor> shown = new ArrayList<>();
-    boolean news = false;
-    for (int i = unshown.size(); i > 0 && shown.size() < CursorQueue.MOST_PER_BATCH; i--) {
-      var next = unshown.pollFirstEntry();
-      Timed oldest = next.getValue().oldest();
-      Timed newest = next.getValue().newest();
-      news |= next.getValue().news();
-      if (isDue(newest, document)) {
-        shown.add(locate(newest.cursor(), document));
-      } else if (isDue(oldest, document)) {
-        shown.add(locate(oldest.cursor(), document));
-        unshown.put(next.getKey(), new Unshown(newest, newest, true));
-      } else {
-        unshown.put(next.getKey(), next.getValue());
-      }
+    Conversation document = audience.document();
+    if (document == null) {
+      nextLook.roughlyWithin(GAP_NANOS);
+      return;
     }
-    if (!unshown.isEmpty()) {
-      batcher.request();
-    }
-    if (!shown.isEmpty()) {
+    long now = loop.nanos();
+    present.expire(now);
+    Cursors.Builder list = Roster.sum(List.of(present), now);
+    List<Cursor> changes = display.advance(list.getCursorsList(), document);
+    int others = Math.min(list.getOthers(), document.participants().size());
+    boolean counted = others != shownOthers;
+    shownOthers = others;
+    if (!changes.isEmpty() || counted) {
       audience.show(
-          Cursors.newBuilder().setConversation(conversation).addAllCursors(shown).build(),
-          news ? MOVE_DELAY_NANOS : REPEAT_DELAY_NANOS);
+          message(changes), changes.isEmpty() ? COUNT_DELAY_NANOS : MOVE_DELAY_NANOS, false);
+    }
+    greet(document);
+    if (audience.viewerCount() > lasting.size() && !display.isEmpty()) {
+      repeat(document, now);
+    }
+    if (display.owesMore() || !ungreeted.isEmpty()) {
+      batcher.request();
+    } else if (display.awaitsDeltas()) {
+      nextLook.roughlyWithin(Feed.REPEAT_NANOS);
+    } else if (!present.isSilent()) {
+      nextLook.roughlyWithin(present.untilNanos() - now);
     }
   }
 
-  private boolean isDue(Timed timed, Conversation document) {
-    Cursor cursor = timed.cursor();
-    return cursor.getGone()
-        || cursor.getMessage() == 0
-        || fits(cursor, document)
-        || loop.nanos() - timed.nanos() > PATIENCE_NANOS;
-  }
-
-  private static boolean fits(Cursor cursor, Conversation document) {
-    return cursor.getVersion() <= document.version()
-        && cursor.getNumber() <= document.lastNumber(CursorQueue.writer(cursor));
-  }
-
-  private static Cursor locate(Cursor cursor, Conversation document) {
-    if (cursor.getMessage() == 0) {
-      return cursor;
+  private void greet(Conversation document) {
+    List<Guest> ready = ungreeted.stream().filter(Guest::isLive).toList();
+    if (!ready.isEmpty()) {
+      Cursors whole = message(display.all(document)).toBuilder().setWhole(true).build();
+      ready.forEach(ungreeted::remove);
+      ready.forEach(viewer -> viewer.greet(whole));
     }
-    int anchor = locate(cursor, cursor.getAnchor(), document);
-    int head =
-        cursor.getHead() == cursor.getAnchor()
-            ? anchor
-            : locate(cursor, cursor.getHead(), document);
-    Cursor.Builder located = cursor.toBuilder().setVersion(document.version());
-    return anchor < 0 || head < 0
-        ? located.clearMessage().clearAnchor().clearHead().build()
-        : located.setAnchor(anchor).setHead(head).build();
   }
 
-  private static int locate(Cursor cursor, int position, Conversation document) {
-    return fits(cursor, document) && !cursor.getGone()
-        ? document.locate(
-            CursorQueue.writer(cursor), cursor.getVersion(), cursor.getMessage(), position)
-        : -1;
+  private void repeat(Conversation document, long now) {
+    if (now - repeatedNanos >= Feed.REPEAT_NANOS) {
+      repeatedNanos = now;
+      audience.show(message(display.all(document)), REPEAT_DELAY_NANOS, true);
+    }
+    nextLook.roughlyWithin(repeatedNanos + Feed.REPEAT_NANOS - now);
+  }
+
+  private Cursors message(List<Cursor> cursors) {
+    return Cursors.newBuilder()
+        .setConversation(conversation)
+        .addAllCursors(cursors)
+        .setOthers(shownOthers)
+        .build();
   }
 }

@@ -120,9 +120,8 @@ final class Dealings {
 
   void move(String conversation, Cursor cursor) {
     Opened opened = opens.get(conversation);
-    Part part = opened == null ? null : opened.part();
-    if (part != null && !part.passage.isFull()) {
-      part.send(new ToShard.Move(part.number, conversation, cursor));
+    if (opened != null) {
+      opened.move(cursor);
     }
   }
 
@@ -245,6 +244,7 @@ final class Dealings {
     retrying = false;
     long promisedBytes = 0;
     for (Opened opened : opens.values()) {
+      opened.passCursor();
       int wanted = opened.wantedBytes();
       if (wanted > 0 && connection.reserve(wanted, promisedBytes)) {
         promisedBytes += wanted;

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.platform.Chain;
+import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -33,6 +34,13 @@ final class Opened extends Chain.Link<Opened> {
   private int wantedBytes;
 
   private boolean hasReserved;
+
+  /** The client need not repeat it, so each viewer is given it, once it has been let in. */
+  private @Nullable Cursor cursor;
+
+  private boolean lasting;
+  private boolean isAdmitted;
+  private boolean owesCursor;
 
   Opened(Connection connection, Open asked) {
     this.connection = connection;
@@ -66,6 +74,9 @@ final class Opened extends Chain.Link<Opened> {
   void placeAt(Part at, long number, boolean mayWait) {
     part = at;
     viewer = number;
+    isAdmitted = false;
+    owesCursor = lasting;
+    cursor = cursor == null ? null : cursor.toBuilder().setLasting(lasting).build();
     Open open =
         answered
             ? Open.newBuilder()
@@ -76,6 +87,36 @@ final class Opened extends Chain.Link<Opened> {
                 .build()
             : asked;
     at.send(new ToShard.Open(at.number, number, open, status, mayWait));
+  }
+
+  boolean hasLastingCursor() {
+    return lasting;
+  }
+
+  void move(Cursor to) {
+    // It may replace one that asked for the whole list, and has yet to be passed on.
+    boolean asks = to.getLasting() || (owesCursor && cursor != null && cursor.getLasting());
+    cursor = to.toBuilder().clearAuthor().setLasting(asks).build();
+    lasting |= asks;
+    owesCursor = true;
+    passCursor();
+  }
+
+  void passCursor() {
+    if (!owesCursor || !isAdmitted || part == null || cursor == null) {
+      return;
+    }
+    if (part.passage.isFull()) {
+      connection.dealings().retrySoon();
+    } else {
+      owesCursor = false;
+      part.send(new ToShard.Move(part.number, conversation(), cursor));
+    }
+  }
+
+  private void admit() {
+    isAdmitted = true;
+    passCursor();
   }
 
   /** Its shard no longer shows it. */
@@ -97,6 +138,7 @@ final class Opened extends Chain.Link<Opened> {
 
   void tell(ServerMessage message) {
     if (message.hasResumed()) {
+      admit();
       if (answered) {
         return;
       }
@@ -125,6 +167,7 @@ final class Opened extends Chain.Link<Opened> {
     answered = true;
     version = shown.version();
     hash = shown.hash();
+    admit();
   }
 
   void show(ToGateway.Update update, int viewers) {

@@ -277,7 +277,9 @@ final class Passage {
     long byNanos = nanos() + presence.delayNanos();
     Chain<Opened> audience = audiences.getOrDefault(presence.cursors().getConversation(), NOBODY);
     for (Opened opened = audience.first(); opened != null; opened = opened.next()) {
-      opened.connection.sendBy(byNanos, frame, atNode(audience));
+      if (!presence.repeat() || !opened.hasLastingCursor()) {
+        opened.connection.sendBy(byNanos, frame, atNode(audience));
+      }
     }
   }
 }

@@ -65,7 +65,8 @@ public final class OutwardItems implements Outlet<ToGateway> {
           out.setPresence(
               Outward.Presence.newBuilder()
                   .setCursors(presence.cursors())
-                  .setDelayNanos(presence.delayNanos()));
+                  .setDelayNanos(presence.delayNanos())
+                  .setRepeat(presence.repeat()));
       case ToGateway.News news ->
           out.setNews(
               Outward.News.newBuilder()
@@ -173,7 +174,10 @@ public final class OutwardItems implements Outlet<ToGateway> {
         }
         case ANSWER -> new ToGateway.Answer(session, in.getAnswer());
         case PRESENCE ->
-            new ToGateway.Presence(in.getPresence().getCursors(), in.getPresence().getDelayNanos());
+            new ToGateway.Presence(
+                in.getPresence().getCursors(),
+                in.getPresence().getDelayNanos(),
+                in.getPresence().getRepeat());
         case NEWS -> {
           Outward.News news = in.getNews();
           yield new ToGateway.News(news.getAddress(), notices(news), news.getAccounts());

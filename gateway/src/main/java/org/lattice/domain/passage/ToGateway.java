@@ -42,8 +42,8 @@ public sealed interface ToGateway {
   record Update(String conversation, ByteString frame, long version, ByteString hash, boolean local)
       implements ToGateway {}
 
-  /** The same. They may wait so long for another frame to carry them. */
-  record Presence(Cursors cursors, long delayNanos) implements ToGateway {}
+  /** The same. They may wait so long for another frame. Lasting cursors need no {@code repeat}. */
+  record Presence(Cursors cursors, long delayNanos, boolean repeat) implements ToGateway {}
 
   /**
    * The sessions of all tokens that the root had ended by this index of its log have been ended.
@@ -78,7 +78,7 @@ public sealed interface ToGateway {
   /** Held, Saved, Refused or Deferred. */
   record Answer(long session, ServerMessage message) implements ForSession {}
 
-  /** Resumed, Status or Closed. */
+  /** Resumed, Status, Closed, or the whole list of cursors. */
   record Told(long session, String conversation, long viewer, ServerMessage message)
       implements ForSession {}
 

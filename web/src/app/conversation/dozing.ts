@@ -1,0 +1,24 @@
+import { useEffect } from "preact/hooks";
+import type { Conversation } from "../../client";
+
+/** A glance at another tab does not take its person out of the conversation. */
+const DOZE_AFTER_MS = 30_000;
+
+/** A tab that stays hidden leaves the room and gets no updates, until it is shown again. */
+export function useDozing(conversation: Conversation): void {
+  useEffect(() => {
+    let timer: ReturnType<typeof setInterval> | undefined;
+    const shownOrHidden = () => {
+      clearInterval(timer);
+      // Again and again, since an unsaved edit keeps it awake.
+      if (document.hidden) timer = setInterval(() => conversation.pause(), DOZE_AFTER_MS);
+      else conversation.resume();
+    };
+    document.addEventListener("visibilitychange", shownOrHidden);
+    shownOrHidden();
+    return () => {
+      clearInterval(timer);
+      document.removeEventListener("visibilitychange", shownOrHidden);
+    };
+  }, [conversation]);
+}
