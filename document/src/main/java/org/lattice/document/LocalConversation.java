@@ -37,7 +37,7 @@ public final class LocalConversation extends Document {
   /** Whom this writer has given a role. It spares a long list of invitations a search for each. */
   private final Set<String> everSet = new HashSet<>(0);
 
-  private final Map<String, Role> savedRoles = new TreeMap<>();
+  private SavedRoles savedRoles = new SavedRoles(List.of());
   private final Deque<Op> unsaved = new ArrayDeque<>(0);
   private Attributes savedAttributes = Attributes.NONE;
   private int savedMessages;
@@ -78,10 +78,7 @@ public final class LocalConversation extends Document {
   }
 
   private void loadSettings(DocumentProto.Content in) {
-    savedRoles.clear();
-    for (DocumentProto.Participant participant : in.getParticipantsList()) {
-      savedRoles.put(participant.getAddress(), Ops.role(participant.getRoleValue()));
-    }
+    savedRoles = new SavedRoles(in.getParticipantsList());
     savedAttributes = Ops.attributes(in.getAttributesList());
   }
 
@@ -144,7 +141,7 @@ public final class LocalConversation extends Document {
   /** Whether the address takes part, and is not this writer's own. */
   public boolean listsAnother(String address) {
     return !address.equals(author)
-        && (savedRoles.containsKey(address) || everSet.contains(address))
+        && (savedRoles.get(address) != null || everSet.contains(address))
         && role(address) != null;
   }
 
@@ -320,7 +317,8 @@ public final class LocalConversation extends Document {
         place(savedMessages++, message);
       }
       case Op.DeleteMessage delete -> get(delete.id()).markDeleted();
-      case Op.SetParticipant _, Op.RemoveParticipant _ -> changeRoles(savedRoles, op);
+      case Op.SetParticipant set -> savedRoles.put(set.address(), set.role());
+      case Op.RemoveParticipant remove -> savedRoles.remove(remove.address());
       case Op.SetAttribute _ -> savedAttributes = changeAttributes(savedAttributes, op);
     }
   }
@@ -382,7 +380,8 @@ public final class LocalConversation extends Document {
 
   @Override
   public Map<String, Role> participants() {
-    Map<String, Role> roles = unsaved.isEmpty() ? savedRoles : new TreeMap<>(savedRoles);
+    Map<String, Role> roles =
+        unsaved.isEmpty() ? savedRoles.all() : new TreeMap<>(savedRoles.all());
     unsaved.forEach(op -> changeRoles(roles, op));
     return Collections.unmodifiableMap(roles);
   }

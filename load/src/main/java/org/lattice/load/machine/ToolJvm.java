@@ -17,7 +17,10 @@ final class ToolJvm {
   private static final long LEAST_MIB = 256;
   private static final long MOST_TOUCHED_MIB = 16 << 10;
   private static final long MOST_MIB = 24 << 10;
-  private static final double MIB_PER_CLIENT = 0.1;
+  private static final double MIB_PER_CLIENT = 0.15;
+
+  /** For each client that has the conversation open, and as much again for garbage. */
+  private static final double MIB_PER_PARTICIPANT = 60.0 / (1 << 20);
 
   /** Every worker holds the whole plan. */
   private static final double MIB_PER_CONVERSATION = 0.001;
@@ -62,6 +65,7 @@ final class ToolJvm {
     double kept = run.scenario().domains().standIns().isEmpty() ? 1 : FOCUSED_SHARE;
     double allMib =
         plan.clients().size() * MIB_PER_CLIENT
+            + participantsHeld(plan) * MIB_PER_PARTICIPANT
             + kept * run.scenario().actionsPerSecond() * MIB_PER_ACTION_A_SECOND;
     long shareMib =
         (long)
@@ -71,6 +75,12 @@ final class ToolJvm {
     // Compile untaken branches too. A fault takes many at once, for all of a thread's clients.
     flags.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return flags;
+  }
+
+  private static double participantsHeld(Plan plan) {
+    return plan.conversations().stream()
+        .mapToDouble(conversation -> Math.pow(plan.clientsOf(conversation).size(), 2))
+        .sum();
   }
 
   private static List<String> flags(long wantedMib, double memoryShare) {
