@@ -109,7 +109,8 @@ public final class Shards {
     roll = new Roll(loop);
     fence = new Fence(loop, settings.node(), own, this::followMap);
     posts = new Posts(settings.node(), loop, this::map, roll, new Owner());
-    slowness = new Slowness(loop, settings.node(), this::map, roll, new Owner());
+    slowness =
+        new Slowness(loop, settings.node(), this::map, roll, machine::absentShare, new Owner());
     reach = new Reach(loop, settings.node(), this::map, roll, new Owner());
     gossip =
         new Gossip(

@@ -18,6 +18,11 @@ public interface Machine {
   /** The processor time that the process has used, over its number of cores. */
   long busyNanos();
 
+  /** How much of the last few seconds the process could not run at all, whatever its own load. */
+  default double absentShare() {
+    return 0;
+  }
+
   /** On the disk that has its data. Negative if that disk does not say. */
   long freeBytes();
 

@@ -1,9 +1,11 @@
 package org.lattice.domain.members;
 
+import static java.util.Comparator.comparingLong;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.schedule.Nanos;
@@ -21,11 +23,11 @@ public final class Slowness {
   private static final double SLOW_SHARE = 0.3;
   private static final double WELL_SHARE = 0.1;
 
-  /** Of its cores. A node that gets this much is late because of its load. */
+  /** Of its cores. The loop of a node that gets this much is late because of its load. */
   private static final double LOADED_SHARE = 0.35;
 
   /** Another node is better only if it loses this many times less. */
-  private static final int MARGIN = 3;
+  private static final double MARGIN = 2.5;
 
   /** Each relapse doubles it, since a node may be well only for as long as it has no work. */
   private static final long FIRST_REST_NANOS = 10 * SECOND;
@@ -38,6 +40,7 @@ public final class Slowness {
   private final Roll roll;
   private final Owner owner;
   private final Stalls stalls;
+  private final DoubleSupplier absent;
   private boolean slow;
   private int relapses = -1;
   private long wellFromNanos;
@@ -50,7 +53,10 @@ public final class Slowness {
     void reportsChanged();
   }
 
-  public Slowness(Loop loop, int self, Supplier<ShardMap> map, Roll roll, Owner owner) {
+  /** {@code absent} is {@link org.lattice.domain.setup.Machine#absentShare}. */
+  public Slowness(
+      Loop loop, int self, Supplier<ShardMap> map, Roll roll, DoubleSupplier absent, Owner owner) {
+    this.absent = absent;
     this.loop = loop;
     this.self = self;
     this.map = map;
@@ -61,17 +67,19 @@ public final class Slowness {
   }
 
   public void start() {
-    stalls.keepMeasuring();
+    if (map.get().members().size() > 1) {
+      stalls.keepMeasuring();
+    }
   }
 
   public NodeReport.Builder describe(NodeReport.Builder report) {
-    return report.setStalled((float) stalls.share()).setSlow(slow);
+    return report.setStalled((float) Math.max(absent.getAsDouble(), stalls.share())).setSlow(slow);
   }
 
   private void judge() {
     long now = loop.nanos();
-    double share = stalls.share();
-    if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && !isLoaded() && areMostBetter(share)) {
+    double share = Math.max(absent.getAsDouble(), isLoaded() ? 0 : stalls.share());
+    if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMostBetter(share)) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
       }
@@ -107,7 +115,7 @@ public final class Slowness {
   }
 
   /**
-   * Shards prefer different seats, so that one node does not get them all. A moving seat's old
+   * Shards prefer a seat that leads few homes, and otherwise different ones. A moving seat's old
    * holder would be asked to hand it back, and its new one cannot lead yet.
    */
   private List<Integer> successors(ShardMap.Shard shard) {
@@ -120,6 +128,11 @@ public final class Slowness {
                 node ->
                     shard.move() == null || shard.move().getSeat() != shard.nodes().indexOf(node))
             .toList();
-    return shard.number() % 2 == 0 ? well : well.reversed();
+    return (shard.number() % 2 == 0 ? well : well.reversed())
+        .stream().sorted(comparingLong(this::homesLedBy)).toList();
+  }
+
+  private long homesLedBy(int node) {
+    return map.get().homes().stream().filter(home -> roll.leader(home) == node).count();
   }
 }

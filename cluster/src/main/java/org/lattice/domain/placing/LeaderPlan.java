@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.shard.ShardMap.Shard;
 
@@ -18,8 +19,17 @@ import org.lattice.domain.shard.ShardMap.Shard;
  * Chooses the next leadership to hand over, so that each node leads as many shards for its cores.
  * The busiest node is relieved first, so that a chain of hand-overs is finished before a lesser
  * node can undo its start.
+ *
+ * <p>A home's new leader must greet all its peers again, which stalls their typing. So evenness
+ * alone moves no home that is in use.
  */
 final class LeaderPlan {
+  /** Of the time of a home's thread. */
+  private static final double QUIET_SHARE = 0.1;
+
+  /** Of a node's cores. */
+  private static final double FULL_SHARE = 0.8;
+
   private final Nodes nodes;
   private final ListMultimap<Integer, Shard> led =
       MultimapBuilder.treeKeys().arrayListValues().build();
@@ -31,14 +41,23 @@ final class LeaderPlan {
     nodes.map().shards().forEach(shard -> led.put(nodes.roll().leader(shard), shard));
   }
 
-  /** None while a shard has no leader or is moving, since the counts are about to change. */
   Optional<HandOver> next() {
+    return next(this::mayLeave);
+  }
+
+  /** A split or a move has just chosen leaders by chance, so any may move. */
+  Optional<HandOver> nextAfterReshaping() {
+    return next(_ -> true);
+  }
+
+  /** None while a shard has no leader or is moving, since the counts are about to change. */
+  private Optional<HandOver> next(Predicate<Shard> movable) {
     if (led.containsKey(-1) || nodes.map().shards().stream().anyMatch(one -> one.move() != null)) {
       return Optional.empty();
     }
     return led.keySet().stream()
         .sorted(comparingDouble((Integer node) -> -load(node, 0)))
-        .flatMap(node -> relieve(node).stream())
+        .flatMap(node -> relieve(node, movable).stream())
         .findFirst();
   }
 
@@ -60,11 +79,11 @@ final class LeaderPlan {
    * A node with room may share no shard with this one. So this finds the shortest chain of
    * hand-overs that ends at one, and returns the chain's last.
    */
-  private Optional<HandOver> relieve(int busy) {
+  private Optional<HandOver> relieve(int busy, Predicate<Shard> movable) {
     Set<Integer> seen = new HashSet<>(List.of(busy));
     for (Queue<Integer> next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
       int from = next.remove();
-      for (Shard shard : led.get(from).reversed()) {
+      for (Shard shard : led.get(from).reversed().stream().filter(movable).toList()) {
         for (int to : shard.nodes()) {
           if (mayTake(shard, from, to) && (from == busy || weight(shard) == 1) && seen.add(to)) {
             if (load(to, weight(shard)) < load(busy, 0)) {
@@ -78,6 +97,13 @@ final class LeaderPlan {
       }
     }
     return Optional.empty();
+  }
+
+  private boolean mayLeave(Shard shard) {
+    int leader = nodes.roll().leader(shard);
+    return !shard.keys().hasFollowed()
+        || nodes.roll().seat(leader, shard).getBusy() < QUIET_SHARE
+        || nodes.busy(leader) >= FULL_SHARE;
   }
 
   /** The root's leader stays, since it does the placing. */

@@ -3,10 +3,13 @@ package org.lattice.domain.placing;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
+import org.lattice.domain.proto.ShardProto.Placement;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.Roll;
@@ -30,6 +33,9 @@ public final class Placer {
   /** The reports show a hand-over well within this. */
   private static final long HAND_OVER_NANOS = 2 * SECOND;
 
+  /** Long enough for a new node to warm up, and for the hand-overs to it. */
+  private static final long RESHAPED_NANOS = 120 * SECOND;
+
   private final ShardParts parts;
   private final Neighbours node;
   private final MapLog log;
@@ -48,6 +54,8 @@ public final class Placer {
   private long ledNanos;
   private long changedNanos;
   private long handedOverNanos;
+  private List<Placement> placed = List.of();
+  private long reshapedUntilNanos;
 
   public Placer(ShardParts parts, Neighbours node, MapLog log, Splitter splitter) {
     this.splitter = splitter;
@@ -87,6 +95,8 @@ public final class Placer {
       ledNanos = parts.loop().nanos();
       handedOverNanos = ledNanos;
       changedNanos = ledNanos;
+      placed = node.map().row().getPlacementsList();
+      reshapedUntilNanos = ledNanos;
       node.roll().listen(() -> parts.loop().execute(this::heard));
       wake();
     }
@@ -149,13 +159,22 @@ public final class Placer {
     if (!map.row().equals(now.row())) {
       await(log.change(map));
     } else {
-      new LeaderPlan(nodes(map)).next().ifPresent(this::handOver);
+      nextHandOver(map, nanos).ifPresent(this::handOver);
       if (nanos - ledNanos >= LISTEN_NANOS && !parts.ledger().isRecovering()) {
         splits
             .next(nodes(map), nanos, splitter::maySplit)
             .ifPresent(busy -> await(splitter.splitOff(busy.number(), 2)));
       }
     }
+  }
+
+  private Optional<LeaderPlan.HandOver> nextHandOver(ShardMap map, long nanos) {
+    if (!map.row().getPlacementsList().equals(placed)) {
+      placed = map.row().getPlacementsList();
+      reshapedUntilNanos = nanos + RESHAPED_NANOS;
+    }
+    LeaderPlan plan = new LeaderPlan(nodes(map));
+    return reshapedUntilNanos - nanos > 0 ? plan.nextAfterReshaping() : plan.next();
   }
 
   private void handOver(LeaderPlan.HandOver wanted) {

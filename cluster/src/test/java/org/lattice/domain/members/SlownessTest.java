@@ -16,11 +16,27 @@ import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 
 class SlownessTest implements Slowness.Owner {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedProcess loop = scheduler.newProcess("node");
+
   @ParameterizedTest
   @CsvSource({"0.1, true", "0.5, false"})
   void aLateLoopMakesANodeSlowOnlyIfItsOtherThreadsGetLittleToo(float busy, boolean slow) {
-    Scheduler scheduler = new Scheduler(1);
-    SimulatedProcess loop = scheduler.newProcess("node");
+    var _ = loop.starve(ofMillis(50), ofMillis(500));
+
+    assertThat(isSlowAmong(NodeReport.newBuilder().setBusy(busy).build(), 0)).isEqualTo(slow);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.45, 0.1, true", "0.45, 0.3, false", "0.2, 0, false"})
+  void aBusyNodeIsSlowIfItsHostTakesMuchMoreThanOthersDo(
+      double absent, float others, boolean slow) {
+    NodeReport busy = NodeReport.newBuilder().setBusy(0.5f).setStalled(others).build();
+
+    assertThat(isSlowAmong(busy, absent)).isEqualTo(slow);
+  }
+
+  private boolean isSlowAmong(NodeReport each, double absent) {
     Roll roll = new Roll(loop);
     ShardMap map =
         ShardMap.first(ShardMap.SEATS)
@@ -28,18 +44,17 @@ class SlownessTest implements Slowness.Owner {
                 IntStream.range(0, ShardMap.SEATS)
                     .mapToObj(node -> Member.newBuilder().setNode(node).build())
                     .toList());
-    Slowness slowness = new Slowness(loop, 0, () -> map, roll, this);
+    Slowness slowness = new Slowness(loop, 0, () -> map, roll, () -> absent, this);
     slowness.start();
 
-    var _ = loop.starve(ofMillis(50), ofMillis(500));
     for (int second = 0; second < 10; second++) {
       for (int node = 0; node < ShardMap.SEATS; node++) {
-        roll.heard(node, NodeReport.newBuilder().setBusy(busy).build());
+        roll.heard(node, each);
       }
       scheduler.runFor(ofSeconds(1));
     }
 
-    assertThat(slowness.describe(NodeReport.newBuilder()).getSlow()).isEqualTo(slow);
+    return slowness.describe(NodeReport.newBuilder()).getSlow();
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
 import org.lattice.domain.proto.ShardProto.Member;
@@ -41,6 +42,28 @@ class PlansEndTest {
         model -> {
           model.withoutRelay = model.anyNode();
           model.settleLeaders();
+        });
+  }
+
+  @Test
+  void homesInUseStayWhileOtherLeadersComeToRest() {
+    forSeeds(
+        300,
+        model -> {
+          model.crowdHomesOnOneNode(0.5f);
+          model.settleLeaders();
+          assertThat(model.homesLeaders()).hasSize(1);
+        });
+  }
+
+  @Test
+  void homesInUseLeaveANodeThatIsFull() {
+    forSeeds(
+        300,
+        model -> {
+          model.crowdHomesOnOneNode(0.9f);
+          model.settleLeaders();
+          assertThat(model.homesLeaders()).hasSizeGreaterThan(1);
         });
   }
 
@@ -95,6 +118,7 @@ class PlansEndTest {
     int dead = NOBODY;
     int unableToCopy = NOBODY;
     int withoutRelay = NOBODY;
+    float busy;
 
     Model(int seed) {
       random = new Random(seed);
@@ -122,6 +146,26 @@ class PlansEndTest {
         row.getPlacementsBuilder(1).getHoldingBuilder().setFrom(1);
       }
       map = new ShardMap(row.build());
+    }
+
+    /** Three homes on three equal nodes, and three hosted shards. All are led by node 0. */
+    void crowdHomesOnOneNode(float busy) {
+      this.busy = busy;
+      Shards.Builder row = map.row().toBuilder().clearPlacements();
+      row.getMembersBuilderList().forEach(member -> member.setCores(4));
+      List<Long> starts = new ArrayList<>(List.of(0L, 1L, 2L));
+      LongStream.rangeClosed(0, 3).forEach(i -> starts.add(ShardKey.FIRST_HOSTED + i));
+      for (int shard = 0; shard < starts.size() - 1; shard++) {
+        row.addPlacementsBuilder()
+            .setHolding(new KeyRange(starts.get(shard), starts.get(shard + 1)).heldBy(shard))
+            .addAllNodes(List.of(0, 1, 2));
+        leaders.put(shard, 0);
+      }
+      map = new ShardMap(row.build());
+    }
+
+    List<Integer> homesLeaders() {
+      return map.homes().stream().map(roll::leader).distinct().toList();
     }
 
     int anyNode() {
@@ -178,7 +222,8 @@ class PlansEndTest {
     private void report() {
       for (Member member : map.members()) {
         int node = member.getNode();
-        NodeReport.Builder report = NodeReport.newBuilder().setSelf(member).setUpMillis(60_000);
+        NodeReport.Builder report =
+            NodeReport.newBuilder().setSelf(member).setUpMillis(60_000).setBusy(busy);
         for (Shard shard : map.shards()) {
           if (shard.nodes().contains(node)) {
             report
@@ -186,6 +231,7 @@ class PlansEndTest {
                 .setShard(shard.number())
                 .setRole(Role.SEAT)
                 .setReady(true)
+                .setBusy(busy)
                 .setRelays(node == withoutRelay ? 0 : 1)
                 .setLeading(leaders.getOrDefault(shard.number(), NOBODY) == node);
           }
