@@ -32,7 +32,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The active format, and upgrades that roll](active-format.md) | |
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [More than three nodes: the map, moves and placing](moving-seats.md) | |
-| [Slow nodes](slow-nodes.md) | |
+| [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |
+| [A node at half speed](a-node-at-half-speed.md) | |
 | [A hosted shard's new leader carries on](hosted-failover.md) | |
 | [One link for each peer, and several hosted shards behind it](inner-link.md) | The window and the pulls: [shards-past-their-capacity](shards-past-their-capacity.md). |
 | [Several homes: dividing the peers among shards](several-homes.md) | |
@@ -236,6 +237,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Taking delivery samples after the run](samples-after-the-run.md) | |
 | [Following keystrokes through every process](following-keystrokes.md) | |
 | [Seeing the largest domain's load on one machine](focused-runs.md) | |
+| [A cheaper rig](a-cheap-rig.md) | |
 | [Measuring shards, slow disks and distant nodes](measuring-shards.md) | Shards now come in any number. |
 | [A keystroke's budget, and the first timing of shards](a-keystrokes-budget.md) | |
 | [Spending a local keystroke's slack](spending-a-local-keystrokes-slack.md) | Clients that wait for each answer: [by-turns-with-7bc1dc8d](by-turns-with-7bc1dc8d.md). |
