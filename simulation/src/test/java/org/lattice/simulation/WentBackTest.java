@@ -37,10 +37,13 @@ import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.BackupProto.Moment;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
+import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardKey;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.simulated.SimulatedStorage;
 
 /** The last node is lost, the other two have old data of some shard, and the operator overrides. */
@@ -86,6 +89,34 @@ class WentBackTest extends ShardStory {
       assertThat(federation.user(newcomer).open(start(idIn(hosted, 1), newcomer).id()).isEditable())
           .isTrue();
     }
+    lost.restart();
+  }
+
+  @Test
+  void aSecondOverrideFinishesASplitOfAShardThatMissedTheFirst() {
+    halve(ROOT);
+    List<SimulatedStorage> old = disks();
+    // Only the root needs the first override, and the shard hears no ruling after it.
+    sharded.nodes().forEach(SimulatedNode::kill);
+    kept.forEach(node -> node.restart(node.storage().copyWith(ROOT, old.get(node.number()))));
+    lost.restart();
+    sharded.network().unplug(Mesh.address(lost.number(), ROOT), LOG_CHANNEL);
+    federation.runFor(Duration.ofSeconds(5));
+    var _ = deafen(LEFT, CALL_CHANNEL);
+    federation.runFor(Duration.ofSeconds(5));
+    kept.getFirst().shards().root().log().proceedWithout(lost.number());
+    federation.await("the root serves", () -> sharded.currentLeader().isPresent());
+    boolean begun = sharded.call(root -> root.operator().halve(LEFT));
+    assertThat(begun).isTrue();
+    Split split = requireNonNull(sharded.leader().shards().map().pending());
+    services(kept.getFirst(), LEFT).leadership().send(Command.newBuilder().setSplit(split).build());
+    federation.await(
+        "it forks", () -> kept.stream().allMatch(it -> it.shards().copy(RIGHT) != null));
+
+    override(node -> node.storage().copy());
+
+    federation.await("all serve", () -> kept.stream().allMatch(SimulatedNode::servesEveryShard));
+    assertThat(kept.getFirst().shards().map().shards()).hasSize(3);
     lost.restart();
   }
 

@@ -24,6 +24,7 @@ import org.lattice.domain.proto.MusterProto.Mustered;
 import org.lattice.domain.proto.MusterProto.Ruling;
 import org.lattice.domain.proto.ShardProto.Holding;
 import org.lattice.domain.proto.ShardProto.Move;
+import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardKey;
@@ -97,6 +98,9 @@ final class RollCall implements Muster.Side {
       return write(term, node.map());
     }
     ShardMap map = maps.map();
+    if (isSplitDone(map)) {
+      return write(term, maps.renewed(map.afterSplit()));
+    }
     for (Claim claim : claims.values()) {
       if (isLostFrom(map, claim)) {
         Holding its = claim.getHolding();
@@ -182,6 +186,13 @@ final class RollCall implements Muster.Side {
             ? !parent.keys().hasHosted() || its.getFrom() == ShardKey.FIRST_HOSTED
             : claim.getCurrent()
                 || (parents != null && parents.getHolding().getTo() == its.getFrom()));
+  }
+
+  /** Only a root that serves would ask, and the child may be too far behind to count as lost. */
+  private boolean isSplitDone(ShardMap map) {
+    Split pending = map.pending();
+    Claim parents = pending == null ? null : leaders(map.holding(pending.getKey()));
+    return pending != null && parents != null && parents.getHolding().getTo() == pending.getKey();
   }
 
   private boolean isUnplaced(ShardMap map, Claim claim) {
