@@ -72,6 +72,23 @@ class IdentityTest extends ShardStory {
     assertItSaves();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesOneFromAnEarlierRestoreOfTheSameBackup(int foundersRemoved) {
+    ByteString backup = backUp();
+    sharded.restore(backup, SEATS);
+    growTo(SEATS + foundersRemoved);
+    for (int node : List.of(0, 2).subList(0, foundersRemoved)) {
+      sharded.call(root -> root.operator().setDraining(node, true));
+      federation.await("it is removed", () -> founders.get(1).shards().map().member(node) == null);
+    }
+    federation.runFor(ofSeconds(5));
+
+    sharded.restoreOnlyRoots(backup);
+
+    assertItSaves();
+  }
+
   @Test
   void norDoesOneThatASiblingSendsWhileTheRootOpens() {
     ByteString backup = backUp();

@@ -11,7 +11,9 @@ import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.Worker;
+import org.lattice.replication.log.FirstEntry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,9 @@ public final class OwnMap {
   /** Its copy of the root may yet show that a restore has left the map behind. */
   private boolean rootUnread;
 
+  /** Its root's log was unused at this start, so the map did not come of what that store shows. */
+  private boolean rootNeverRan;
+
   /** An origin that a sibling has found in its own root. */
   private long vouchedOrigin;
 
@@ -73,6 +78,15 @@ public final class OwnMap {
     this.map = latest;
     this.awaitsRoot = !map.hasChanged() && founder;
     this.rootUnread = founder;
+    this.rootNeverRan = founder && map.hasChanged() && isUnused(storage);
+  }
+
+  private static boolean isUnused(Storage storage) {
+    try {
+      return FirstEntry.isAlone(storage.disk());
+    } catch (StorageException _) {
+      return false;
+    }
   }
 
   /** Release 0.4.0 could change a map before that, which then keeps {@link #UNNAMED} for good. */
@@ -111,6 +125,7 @@ public final class OwnMap {
             && (isNews(stored) || !latest.hasChanged()))) {
       take(stored);
     }
+    rootNeverRan = false;
     stopAwaitingRoot();
   }
 
@@ -127,6 +142,7 @@ public final class OwnMap {
     if (replacesMap(stored.stamp())) {
       take(stored);
     }
+    rootNeverRan = false;
   }
 
   /** Its copy of the root may have lost its seat, and then waits in vain for a sibling's store. */
@@ -199,7 +215,7 @@ public final class OwnMap {
     return origin != 0
         && origin != formerOrigin
         && origin != own.getOrigin()
-        && (isNamed(roots) || roots.getRestores() != own.getRestores());
+        && (isNamed(roots) || rootNeverRan || roots.getRestores() != own.getRestores());
   }
 
   /** The file also keeps the name of a restore, for as long as the root's store may lack it. */

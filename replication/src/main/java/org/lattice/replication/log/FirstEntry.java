@@ -1,5 +1,6 @@
 package org.lattice.replication.log;
 
+import org.lattice.platform.Disk;
 import org.lattice.platform.Storage;
 
 /** Gives a store that came from elsewhere a log, which holds nothing but its base. */
@@ -19,5 +20,16 @@ public final class FirstEntry {
     }
     SettledMark.write(storage.store(), base, format);
     storage.store().flush();
+  }
+
+  /** Blocks. Whether the log has taken nothing since it was begun, as by a restore. */
+  public static boolean isAlone(Disk disk) {
+    if (LogFiles.segmentNames(disk).size() != 1) {
+      return false;
+    }
+    try (LogFiles files = new LogFiles(disk)) {
+      files.scan();
+      return files.newest().first() != 0 && files.newest().first() == files.newest().last();
+    }
   }
 }
