@@ -1,5 +1,15 @@
 import { expect, test } from "vitest";
-import { ALICE, BOB, CAROL, freeze, homeOf, saved, startConversation } from "../support/federation";
+import { HttpApi } from "../../src/client";
+import {
+  ALICE,
+  BOB,
+  CAROL,
+  credentialsOf,
+  freeze,
+  homeOf,
+  saved,
+  startConversation,
+} from "../support/federation";
 import { named, pastePicture, seesPicture } from "../support/files";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
@@ -157,4 +167,19 @@ test("held text and its picture go along from another device, and can be set asi
   await expect.poll(() => named(alice)).toEqual(["Plan", "Errors: [image.png]"]);
   const aside = () => localStorage.getItem("lattice.1.aside.bob@beta.test");
   await expect.poll(() => phone.page.evaluate(aside)).toBe("[]");
+});
+
+test("a mistyped address that is corrected in the dialog leaves no unsaved text", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Plan"));
+  const bob = await Person.arrive(BOB, alice.id);
+  await bob.choose("Conversation actions", "Continue in a new conversation");
+  await bob.page.getByLabel("Also add").fill("nobody@beta.test");
+  await bob.button("Continue").click();
+  await bob.page.locator("dialog .error", { hasText: "nobody@beta.test" }).waitFor();
+  await bob.page.getByLabel("Also add").fill(CAROL);
+  await bob.button("Continue").click();
+  await bob.button("People: 3").waitFor();
+  const api = new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
+  expect(await api.refused()).toEqual([]);
+  await bob.hasStatus("Saved");
 });

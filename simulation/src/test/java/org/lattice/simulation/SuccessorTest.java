@@ -25,6 +25,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Span;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.rewind.Aside;
@@ -263,6 +264,16 @@ class SuccessorTest extends CallStory {
     assertThat(first)
         .isInstanceOf(Outcome.Saved.class)
         .isEqualTo(await(successorFor(named, true).run()));
+  }
+
+  @Test
+  void aRefusedCopyIsNotKeptAsItsCallersText() {
+    var wish = new Successor.Wish(PAD, null, "Plan", Map.of("nobody@b.test", Role.EDITOR));
+
+    String refusal = answer(successorFor(wish, true).run());
+
+    assertThat(await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts()).isEmpty();
+    assertThat(answer(successorFor(wish, true).run())).isEqualTo(refusal).contains("unknown");
   }
 
   private Successor successor(@Nullable Map<String, Role> people) {

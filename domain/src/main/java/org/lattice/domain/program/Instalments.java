@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Attachment;
 import org.lattice.document.Op;
+import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.files.NoRoomException;
@@ -77,13 +78,13 @@ final class Instalments {
           files
               .checkRoom(bequest)
               .thenCompose(_ -> write.create(id, Stored.delta(given.getCreation()).ops()))
-              .thenApply(Instalments::receipt);
+              .thenCompose(outcome -> keepingNoText(domain, id, write, outcome));
       case CONTENT -> {
         List<Op> ops = Stored.delta(given.getContent()).ops();
         yield files
             .bequeath(bequest, Attachment.namedBy(ops).toList())
             .thenCompose(_ -> write.apply(id, new Change.Plain(ops)))
-            .thenApply(Instalments::receipt);
+            .thenCompose(outcome -> keepingNoText(domain, id, write, outcome));
       }
     };
   }
@@ -93,7 +94,7 @@ final class Instalments {
         .history(id, 0, 1)
         .thenApply(
             first ->
-                first.isEmpty() || !write.isBy(first.getFirst().writer())
+                first.isEmpty() || !write.writer().equals(first.getFirst().writer())
                     ? Receipt.getDefaultInstance()
                     : Receipt.newBuilder()
                         .setCreation(first.getFirst().entry().delta().bytes())
@@ -115,6 +116,18 @@ final class Instalments {
                       .setHash(HeldVersions.hashAt(services.ledger(), id, version))
                       .build();
             });
+  }
+
+  /** Nobody typed a copy, so a refused one is no unsaved text of its caller's. */
+  private static CompletableFuture<Receipt> keepingNoText(
+      DomainAccess domain, String id, Write write, Outcome outcome) {
+    Receipt receipt = receipt(outcome);
+    WriterId writer = write.writer();
+    return outcome instanceof Outcome.Refused
+        ? new RefusedTexts(domain, writer.author())
+            .discard(new TextId(id, writer.id(), TextId.WHOLE).toString())
+            .thenApply(_ -> receipt)
+        : completedFuture(receipt);
   }
 
   private static Receipt receipt(Outcome outcome) {

@@ -99,8 +99,8 @@ public final class Write {
     return id("message");
   }
 
-  boolean isBy(WriterId other) {
-    return writer.equals(other);
+  WriterId writer() {
+    return writer;
   }
 
   /** 0 unless it is saved. */
