@@ -9,6 +9,7 @@ import {
   passwordOf,
   startConversation,
 } from "../support/federation";
+import { exempt } from "../support/federation-setup";
 import { Person } from "../support/person";
 
 test("a name that was changed elsewhere shows when the window is used again", async () => {
@@ -42,4 +43,28 @@ test("a name that ends in @ signs in, and a new password is said to end hooks", 
   await alice.signIn("alice@", passwordOf(ALICE));
   await alice.choose("Account and settings", "Change password");
   await alice.reads("your hooks");
+});
+
+test("a paste of more strangers than one may invite gets one notice, and a true count", async () => {
+  await exempt(homeOf(ALICE), false);
+  onTestFinished(() => exempt(homeOf(ALICE)));
+  const conversation = await startConversation([]);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.button("People: 1").click();
+  const guests = Array.from({ length: 3000 }, (_, i) => `guest${i}@beta.test`);
+  await alice.page.getByLabel("Addresses to add").fill(guests.join(", "));
+  await alice.button("Add").click();
+  await alice.press("Escape");
+
+  await alice.hasStatus("Not all saved");
+  const added = () => conversation.document?.participants.size ?? 0;
+  await expect.poll(() => alice.button(`People: ${added()}`).count()).toBe(1);
+  expect(await alice.page.locator(".notice.danger").count()).toBe(1);
+  expect(await alice.page.locator(".notice.danger li").count()).toBe(3001 - added());
+  await alice.inspect("many-refused");
+  await alice.button("Discard").click();
+  await alice.button("Discard for good").click();
+  await alice.hasStatus("Saved");
+  await alice.page.reload();
+  await alice.hasStatus("Saved");
 });

@@ -13,6 +13,7 @@ export interface Domain {
   readonly urls: readonly string[];
   readonly users: readonly { readonly name: string; readonly password: string }[];
   readonly pids: readonly number[];
+  readonly adminSecret: string;
 }
 
 declare module "vitest" {
@@ -35,7 +36,7 @@ export default async function setup(project: TestProject): Promise<() => Promise
       dirs.push(dir);
       stops.push(await up(dir));
     }
-    for (const dir of dirs) for (const domain of domainsIn(dir)) await exempt(dir, domain);
+    for (const dir of dirs) for (const domain of domainsIn(dir)) await exempt(domain);
   } catch (error) {
     await stopAll();
     throw error;
@@ -46,18 +47,20 @@ export default async function setup(project: TestProject): Promise<() => Promise
 
 function domainsIn(dir: string): Domain[] {
   const text = readFileSync(join(dir, "federation.json"), "utf8");
-  return (JSON.parse(text) as { domains: Domain[] }).domains;
+  return (JSON.parse(text) as { domains: Domain[] }).domains.map((domain) => ({
+    ...domain,
+    adminSecret: readFileSync(join(dir, domain.name, "admin.secret"), "utf8").trim(),
+  }));
 }
 
 /** The tests share a few accounts, which invite more strangers than people may. */
-async function exempt(dir: string, domain: Domain): Promise<void> {
-  const secret = readFileSync(join(dir, domain.name, "admin.secret"), "utf8").trim();
-  const response = await fetch(`${domain.urls[0]}/admin/accounts?exempt=1`, {
+export async function exempt(domain: Domain, isExempt = true): Promise<void> {
+  const response = await fetch(`${domain.urls[0]}/admin/accounts?exempt=${Number(isExempt)}`, {
     method: "POST",
-    headers: { Authorization: `Bearer ${secret}` },
+    headers: { Authorization: `Bearer ${domain.adminSecret}` },
     body: JSON.stringify(domain.users.map(({ name }) => ({ name }))),
   });
-  if (response.status === 503) await exempt(dir, domain);
+  if (response.status === 503) await exempt(domain, isExempt);
   else if (!response.ok) throw new Error(await response.text());
 }
 

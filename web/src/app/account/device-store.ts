@@ -180,10 +180,12 @@ export class DeviceStore implements SubmissionStore {
     }
   }
 
-  async discardRefusal(writer: number): Promise<void> {
-    for (const kept of this.refusals.value) if (kept.writer === writer) this.unwritten.delete(kept);
-    await this.db.delete("refused", writer);
-    this.refusals.value = this.refusalsBut(writer);
+  async discardRefusals(writers: ReadonlySet<number>): Promise<void> {
+    for (const kept of this.refusals.value)
+      if (writers.has(kept.writer)) this.unwritten.delete(kept);
+    const tx = this.db.transaction("refused", "readwrite");
+    await Promise.all([tx.done, ...[...writers].map((writer) => tx.store.delete(writer))]);
+    this.refusals.value = this.refusals.value.filter((kept) => !writers.has(kept.writer));
     this.tabs.reportRefusals();
   }
 

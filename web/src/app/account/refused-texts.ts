@@ -10,7 +10,24 @@ const REFRESH_GAP_MS = 2000;
 const CHARS_PER_MS = 100;
 
 /** With what else the refusal undid, if this device saw it. */
-export type Refused = RefusedText & { readonly undone?: readonly string[] };
+export type Refused = RefusedText & {
+  readonly undone?: readonly string[];
+  /** The ids of others that it stands for. */
+  readonly alike?: readonly string[];
+};
+
+/** Each invitation is refused by itself. Those without text are one, if only their address differs. */
+function joinAlike(all: readonly Refused[]): Refused[] {
+  const kindOf = ({ id, conversation, reason, text }: Refused) =>
+    text ? id : `${conversation} ${reason.replace(/\S+@\S+/g, "")}`;
+  return [...Map.groupBy(all, kindOf).values()].flatMap((group) =>
+    group.slice(0, 1).map((first) => ({
+      ...first,
+      undone: [...new Set(group.flatMap(({ undone = [] }) => undone))],
+      alike: group.slice(1).map(({ id }) => id),
+    })),
+  );
+}
 
 /** Text that a host refused: what this device kept, and what the server kept while it was away. */
 export class RefusedTexts {
@@ -25,11 +42,12 @@ export class RefusedTexts {
   /** Newest first. Where both have kept a writer's text, the device has seen more of it. */
   readonly all = computed(() => {
     const copies: Refused[] = [...this.onServer.value, ...this.onDevice.value];
-    return [...new Map(copies.map((kept) => [kept.id, kept])).values()]
+    const each = [...new Map(copies.map((kept) => [kept.id, kept])).values()]
       .filter(({ id }) => !this.errands.has("discard", id))
       .map((kept) => ({ ...kept, text: kept.text.trim() }))
       .filter(({ text, undone = [] }) => text !== "" || undone.length > 0)
       .sort((a, b) => b.timeMs - a.timeMs);
+    return joinAlike(each);
   });
 
   /** Whether the server keeps others, which it lists once these are discarded. */
@@ -79,9 +97,15 @@ export class RefusedTexts {
     clearTimeout(this.retry);
   }
 
-  async discard({ id }: RefusedText): Promise<void> {
+  async discard({ id, alike = [] }: Refused): Promise<void> {
     this.errands.add("discard", id);
     this.onServer.value = this.onServer.value.filter((kept) => kept.id !== id);
-    await this.store.discardRefusal(Number(id.slice(id.lastIndexOf(":") + 1)));
+    const writers = [id, ...alike].map((it) => Number(it.slice(it.lastIndexOf(":") + 1)));
+    await this.store.discardRefusals(new Set(writers));
+    try {
+      for (const other of alike) await this.api.discardRefused(other);
+    } catch {
+      // The server does not list those, so only a few bytes stay there.
+    }
   }
 }

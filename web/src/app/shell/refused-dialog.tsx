@@ -18,7 +18,7 @@ export function RefusedItem({ kept }: { kept: Refused }) {
   const changes = undone.length > 0 && (
     <>
       {text && <p>Nor were these changes:</p>}
-      <ul>
+      <ul tabIndex={0}>
         {undone.map((change) => (
           <li key={change}>{change}</li>
         ))}
@@ -30,6 +30,7 @@ export function RefusedItem({ kept }: { kept: Refused }) {
       <p>
         <b>{text ? "This text was not saved." : "These changes were not saved."}</b>{" "}
         {explainRefusal(kept.reason)}
+        {undone.length > 1 && Boolean(kept.alike?.length) && " The others were refused likewise."}
       </p>
       <KeptText conversation={kept.conversation} text={text} below={changes}>
         <time class="note">{messageTime(kept.timeMs)}</time>

@@ -1,7 +1,7 @@
 package org.lattice.domain.session;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,6 @@ import org.lattice.document.Role;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.InvitationCounts;
-import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Outbox;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
@@ -47,8 +46,8 @@ public final class Strangers {
   private final Ledger ledger;
   private final SharedInvitations counts;
 
-  /** The accounts whose conversations are being looked through. */
-  private final Set<String> seeking = new HashSet<>();
+  /** By account, the look through its conversations that is under way. */
+  private final Map<String, CompletableFuture<Set<String>>> seeking = new HashMap<>();
 
   private final Map<String, Long> fullLookNanos = new LruMap<>(MOST_ACCOUNTS);
 
@@ -187,21 +186,25 @@ public final class Strangers {
                         .thenCompose(counts::take));
   }
 
+  /** One look serves all who wait, since each of a thousand invitations may be a writer's own. */
   private CompletableFuture<Set<String>> acquaintances(String account) {
-    if (!seeking.add(account)) {
-      throw new UnavailableException("its conversations are being looked through");
+    CompletableFuture<Set<String>> look = seeking.get(account);
+    if (look != null) {
+      return look;
     }
     Long last = fullLookNanos.get(account);
     boolean full = last == null || loop.nanos() - last > FULL_LOOK_GAP_NANOS;
-    return CompletableFuture.completedFuture(full ? MOST_CONVERSATIONS : FEW_CONVERSATIONS)
-        .thenCompose(latest -> finder.acquaintances(account, latest))
-        .whenComplete(
-            (_, failure) -> {
-              seeking.remove(account);
-              if (full && failure == null) {
-                fullLookNanos.put(account, loop.nanos());
-              }
-            });
+    look =
+        CompletableFuture.completedFuture(full ? MOST_CONVERSATIONS : FEW_CONVERSATIONS)
+            .thenCompose(latest -> finder.acquaintances(account, latest));
+    seeking.put(account, look);
+    return look.whenComplete(
+        (_, failure) -> {
+          seeking.remove(account);
+          if (full && failure == null) {
+            fullLookNanos.put(account, loop.nanos());
+          }
+        });
   }
 
   private static String reason(List<String> over) {
