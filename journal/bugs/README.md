@@ -590,12 +590,15 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 130.2 | [Chromium's paste glued inline divs that stood apart](130.2-chromium-paste-glued-inline-divs.md) |
 | 130.3 | [Chromium's paste brought in unseen words of drawings and hints](130.3-chromium-paste-brought-in-unseen-words.md) |
 | 130.4, 130.5 | [A mention kept all later typing on the device while the host was away](130.4-mention-kept-typing-on-the-device.md) |
+| 140.1 | [A late node did not pass on that someone was disabled (open, not reproduced)](140.1-late-node-did-not-pass-on.md) |
 | 140.2 | [A file that was attached offline was lost with its tab](140.2-files-lost-with-their-tab.md) |
 | 140.3 | [Giving more lines a box cleared everyone's ticks](140.3-checklist-cleared-ticks.md) |
 | 140.4 | [A mention that was moved called nobody](140.4-moved-mention-called-nobody.md) |
 | 140.5 | [A cut file vanished in a paste as plain text](140.5-plain-paste-dropped-a-file.md) |
 | 140.6 | [What was held for a gone host could not be taken along or put away](140.6-held-text-of-a-gone-host.md) |
+| 140.7 | [A mistyped address in the Continue dialog left "Not all saved" everywhere](140.7-refused-successor-was-kept-as-text.md) |
 | 140.8 | [In a crowd, writers had no names and silent readers had](140.8-writers-without-names.md) |
+| 140.9 | [Pasting 3,000 addresses gave 1,000 notices and a wrong count](140.9-a-thousand-refusals.md) |
 | Seed 55001292 | [An added node with a disk from before a restore stays out (open)](seed-55001292-an-old-disk-beside-emptied-nodes.md) |
 | Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
@@ -627,3 +630,5 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |
 | Seed 31004013 | [a root from before the split served beside its own shards](seed-31004013-old-roots-without-an-override.md) |
 | Seed 31004302 | [after an override, accounts lost all their conversations](seed-31004302-accounts-created-twice.md) |
+| Seed 47005673 | [A split between two overrides left the root waiting](seed-47005673-a-split-between-two-overrides.md) |
+| Seeds 47014489 and 47016754 | [A map from the restore before kept the founders from their root](seed-47014489-a-map-of-the-restore-before.md) |
