@@ -13,6 +13,8 @@ That tab opens the conversation, shown or not, waits for the typing that the sam
 | A new table in the account's database | A page of 0.5.0 cannot open a later schema, so a rollback would strand all unsaved typing. Files have their own database. |
 | Store the place as a position | Later typing moves it, also one's own. It is now the last 24 letters before the place, sought from the old position on, since items never vanish. |
 
+On a busy machine the test showed two files swapped. I first blamed two tabs that shared them out, which could happen and now cannot. The cause was that the second file looked for the first by its item, in a snapshot that had been loaded since. It now goes by digest and name.
+
 The key of a message of its own is stored before it is sent, so a reload cannot post it twice.
 
 **Test.** `left-files.test.ts`. All five cases failed before. "A file in a reply to a refused message" in `late-files.test.ts` now waits for the try that a reconnection brings, before it presses the button.

@@ -1,5 +1,12 @@
 // Files whose tab was closed or reloaded before they were in their messages.
-import { type Conversation, fileOf, type Item, LINE_MARKER, type Message } from "../../client";
+import {
+  type Conversation,
+  type FileInfo,
+  fileOf,
+  type Item,
+  LINE_MARKER,
+  type Message,
+} from "../../client";
 import type { Session } from "../account/session";
 import { KeptFile, type Label } from "../files/kept-files";
 import { type Arrival, type Destination, retryUploads, Upload } from "../files/uploads";
@@ -11,14 +18,20 @@ const LOOK_MS = 2000;
 const CHECK_MS = 100;
 const MOST_CHECKS = 100;
 
-/** The items that such files have become. A later file at the same place goes after them. */
-const arrived = new WeakSet<Item>();
+/** The ids of those that this page has added, by `keyOf`. Items would not outlast a new snapshot. */
+const arrived = new Map<string, string>();
+
+function keyOf({ conversation, message }: Label, file: FileInfo | undefined): string {
+  return `${conversation} ${message} ${file?.digest} ${file?.name}`;
+}
 
 /** Sends an account's files whenever that may work, until the returned function is called. */
 export function keepSendingFiles(session: Session): () => void {
   const adopt = async () => {
     const left = await KeptFile.adopt(session.address).catch(() => []);
-    const queue = left.map(({ file, label, kept }) => new Upload(file, new LeftFile(label), kept));
+    const queue = left.map(
+      ({ file, label, kept }) => new Upload(file, new LeftFile(label, kept.id), kept),
+    );
     for (const upload of queue) await upload.run(session);
   };
   const retry = () => void retryUploads(session);
@@ -36,7 +49,10 @@ export function keepSendingFiles(session: Session): () => void {
 class LeftFile implements Destination {
   readonly own: OwnMessage;
 
-  constructor(label: Label) {
+  constructor(
+    label: Label,
+    private readonly id: string,
+  ) {
     this.own = new OwnMessage(label);
   }
 
@@ -55,13 +71,13 @@ class LeftFile implements Destination {
       if (!message || !conversation.canEdit) return false;
       if (isGone(message) && !label.wasGone) this.own.offer();
       // Its tab may have gone just after adding it.
-      const isIn = message.items.anchors.some((item) => {
-        const file = fileOf(item.attributes);
-        return file?.digest === info.digest && file.name === info.name && !arrived.has(item);
-      });
-      const left = placeOf(label, message);
-      const items = isIn ? [] : conversation.edit((it) => it.insert(message, left, [spanOf(info)]));
-      for (const item of items) arrived.add(item);
+      const key = keyOf(label, info);
+      const isIn = message.items.anchors.some((it) => keyOf(label, fileOf(it.attributes)) === key);
+      if (!isIn || arrived.has(key)) {
+        const left = placeOf(label, this.id, message);
+        conversation.edit((edits) => edits.insert(message, left, [spanOf(info)]));
+      }
+      arrived.set(key, this.id);
       return true;
     } finally {
       if (route.peek().conversation !== conversation.id) session.leave(conversation);
@@ -81,7 +97,8 @@ async function showsAllTyping({ store }: Session, conversation: Conversation): P
 }
 
 /** The item on the left of its place. If the words there have been changed, that is the last. */
-function placeOf({ position, before }: Label, { items }: Message): Item | undefined {
+function placeOf(label: Label, id: string, { items }: Message): Item | undefined {
+  const { position, before } = label;
   const live = items.slice();
   const letters = [...before];
   const endsHere = (end: number) =>
@@ -89,8 +106,10 @@ function placeOf({ position, before }: Label, { items }: Message): Item | undefi
     items.positionAfter(live[end - 1]) >= position;
   let end = 0;
   while (end < live.length && !endsHere(end)) end++;
+  const isEarlier = ({ attributes }: Item) =>
+    (arrived.get(keyOf(label, fileOf(attributes))) ?? id) < id;
   const isPassed = (item: Item | undefined) =>
-    item !== undefined && (arrived.has(item) || (end === 0 && item.char === LINE_MARKER));
+    item !== undefined && (isEarlier(item) || (end === 0 && item.char === LINE_MARKER));
   while (isPassed(live[end])) end++;
   return live[end - 1];
 }

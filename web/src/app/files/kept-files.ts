@@ -26,6 +26,12 @@ interface Schema extends DBSchema {
   files: { key: string; value: File };
 }
 
+interface Adopted {
+  readonly kept: KeptFile;
+  readonly file: File;
+  readonly label: Label;
+}
+
 let lastMs = 0;
 
 /** One tab answers for each, by holding its Web Lock. */
@@ -34,7 +40,8 @@ export class KeptFile {
   private isDropped = false;
 
   private constructor(
-    private readonly id: string,
+    /** A later file has a greater one. */
+    readonly id: string,
     private readonly lock: Promise<(() => void) | undefined>,
   ) {}
 
@@ -47,7 +54,13 @@ export class KeptFile {
   }
 
   /** Takes over those of an account whose tabs have gone, oldest first. */
-  static async adopt(address: string): Promise<{ kept: KeptFile; file: File; label: Label }[]> {
+  static async adopt(address: string): Promise<Adopted[]> {
+    // Tabs that shared them out would not keep them in order.
+    const release = await lockOf(address);
+    return release ? KeptFile.adoptEach(address).finally(release) : [];
+  }
+
+  private static async adoptEach(address: string): Promise<Adopted[]> {
     const adopted = [];
     for (const id of await idsOf(address)) {
       const lock = lockOf(id);
