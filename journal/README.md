@@ -246,6 +246,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Runs on one-core and four-core machines](runs-on-small-machines.md) | Why the p99 is high: [one-core-tail](one-core-tail.md). |
 | [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
 | [Packages that depend one way, and plain names](packages-one-way.md) | |
+| [Hiding the past from those who are added](newcomers.md) | |
 
 ## Bugs
 

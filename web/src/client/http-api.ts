@@ -134,6 +134,11 @@ export type Absence = "unknown" | "disabled" | "undelivered" | "unreachable";
 export interface ParticipantList {
   /** Whether no owner is present, so that someone else may become one. */
   readonly orphaned: boolean;
+  /**
+   * The first version that the account may read, and whether people may read what was deleted
+   * before they were added. A node of 0.5.0 does not say, and hides nothing.
+   */
+  readonly history?: { readonly from: number; readonly shared: boolean };
   readonly participants: readonly {
     readonly address: string;
     readonly role: Role;
@@ -366,6 +371,28 @@ export class HttpApi {
       idempotencyKey,
       alsoFine: 404,
     });
+  }
+
+  /** Only an owner may. Returns false if the host has yet to answer. */
+  async shareHistory(
+    conversation: string,
+    shareHistory: boolean,
+    idempotencyKey = newSecret(),
+  ): Promise<boolean> {
+    const call = { method: "PATCH", body: { shareHistory }, idempotencyKey };
+    return (await this.call(`conversations/${conversation}`, call)).status === 200;
+  }
+
+  /** The document at a version, for `LocalDocument.load`. */
+  async content(conversation: string, version: number): Promise<Uint8Array> {
+    const call = { query: { version }, accept: "application/x-protobuf" };
+    const response = await this.call(`conversations/${conversation}`, call);
+    return new Uint8Array(await response.arrayBuffer());
+  }
+
+  /** The first version that the account may read. Earlier ones answer 403. */
+  async firstVersion(conversation: string): Promise<number> {
+    return (await this.participants(conversation)).history?.from ?? 0;
   }
 
   async changes(conversation: string, after: number, limit: number): Promise<ChangesPage> {

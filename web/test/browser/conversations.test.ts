@@ -148,7 +148,7 @@ test("roles decide who may edit, and adding someone warns about the history", as
   const { id } = await startConversation([], (edits) => edits.post("Facts"));
   const alice = await Person.arrive(ALICE, id);
   await alice.button("People: 1").click();
-  await alice.reads("will see the whole history");
+  await alice.reads("cannot read what was deleted before they came");
   await alice.page.getByLabel("Addresses to add").fill("bob@@beta");
   await alice.press("Enter");
   await alice.reads("is not an address");

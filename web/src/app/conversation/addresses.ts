@@ -6,7 +6,10 @@ export const LOOK_UP_MS = 2000;
 /** A group's members follow what was typed, and need no check. */
 const MOST_LOOK_UPS = 100;
 
-export const HISTORY_WARNING =
+export const HISTORY_HIDDEN =
+  "People who are added later cannot read what was deleted before they came. Their server still " +
+  "gets the whole history, and shows it if it runs Lattice 0.5 or earlier.";
+export const HISTORY_SHARED =
   "Anyone you add will see the whole history, including deleted text. So will their server.";
 
 const SEPARATORS = /[\s,;]+/;

@@ -7,7 +7,8 @@ import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
 import { Dialog, FormError, submitted, closeDialog, openDialog } from "../ui/dialog";
 import { explainRefusal } from "../ui/explanations";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
-import { HISTORY_WARNING, parseAddresses } from "./addresses";
+import { parseAddresses } from "./addresses";
+import { HistoryChoice } from "./history-choice";
 import { useInvitation } from "./invitation";
 import { PeopleField } from "./people-field";
 import { useLive } from "./use-changes";
@@ -130,12 +131,11 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
             <button class="button primary">{invitation.isChecking ? "Adding…" : "Add"}</button>
           </div>
           <FormError error={error} />
-          <p class="note">
-            {HISTORY_WARNING}{" "}
+          <HistoryChoice conversation={conversation}>
             <button type="button" class="link" onClick={offerSuccessor}>
               Continue without the history
             </button>
-          </p>
+          </HistoryChoice>
         </form>
       )}
       {mayTakeOver && (

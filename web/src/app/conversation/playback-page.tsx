@@ -48,6 +48,11 @@ export function PlaybackPage({ id }: { id: string }) {
           Back to live
         </a>
       </header>
+      {!loading && playback.from > 0 && (
+        <p class="notice info">
+          This begins when you were added. An owner can share the earlier history, under People.
+        </p>
+      )}
       {playback.state.value === "truncated" && (
         <p class="notice warning">
           Only the first {playback.loaded.value.toLocaleString()} versions can be played here. The
@@ -72,7 +77,7 @@ export function PlaybackPage({ id }: { id: string }) {
 function Controls({ playback }: { playback: Playback }) {
   const [playing, setPlaying] = useState(false);
   const [version, last] = [playback.version.value, playback.loaded.value];
-  const { change } = playback;
+  const { change, from } = playback;
 
   useEffect(() => {
     if (!playing) return;
@@ -124,7 +129,7 @@ function Controls({ playback }: { playback: Playback }) {
           </>
         )}
         <span>
-          Version {version.toLocaleString()} of {last.toLocaleString()}
+          Version {(from + version).toLocaleString()} of {(from + last).toLocaleString()}
         </span>
       </p>
     </div>

@@ -13,9 +13,15 @@ import { describe } from "../ui/explanations";
 const PAGE_VERSIONS = 5000;
 /** Each version takes a few hundred bytes here. Longer histories can be exported. */
 const MAX_VERSIONS = 1_000_000;
+const MARKS = new Map([
+  ["history-hidden", "hid the earlier history from people who are added"],
+  ["history-shared", "shared the whole history with people who are added"],
+]);
 
-/** A conversation's history, and its document at any version of it. */
+/** What the account may read of a history, and the document at any version of that. */
 export class Playback {
+  /** The first version, which is 0 unless the account was added later. Others count from it. */
+  from = 0;
   readonly loaded = signal(0);
   readonly version = signal(0);
   readonly state = signal<"loading" | "ready" | "truncated">("loading");
@@ -25,6 +31,7 @@ export class Playback {
   /** The message that changed last. */
   lastMessage: number | undefined;
   private readonly changes: Change[] = [];
+  private start: Uint8Array | undefined;
   private closed = false;
 
   /** The change that made the current version. */
@@ -34,12 +41,16 @@ export class Playback {
 
   async load(api: HttpApi, conversation: string): Promise<void> {
     try {
+      this.from = await api.firstVersion(conversation);
+      if (this.from > 0) this.start = await api.content(conversation, this.from);
       for (let more = true; more && !this.closed && this.changes.length < MAX_VERSIONS;) {
-        const page = await api.changes(conversation, this.changes.length, PAGE_VERSIONS);
+        const after = this.from + this.changes.length;
+        const page = await api.changes(conversation, after, PAGE_VERSIONS);
         this.changes.push(...page.changes);
         this.loaded.value = this.changes.length;
         more = page.more;
       }
+      this.rewind();
       this.seek(this.changes.length);
       this.state.value = this.changes.length < MAX_VERSIONS ? "ready" : "truncated";
     } catch (error) {
@@ -50,12 +61,16 @@ export class Playback {
   seek(target: number): void {
     const version = Math.max(0, Math.min(target, this.changes.length));
     const backwards = version < this.version.value;
-    if (backwards) this.document = new LocalDocument();
+    if (backwards) this.rewind();
     for (const change of this.changes.slice(backwards ? 0 : this.version.value, version)) {
       this.lastMessage = this.document.applyRemote(change)?.message.id ?? this.lastMessage;
       noteAuthorship(this.document, change);
     }
     this.version.value = version;
+  }
+
+  private rewind(): void {
+    this.document = this.start ? LocalDocument.load(this.start) : new LocalDocument();
   }
 
   /** The nearest version at which someone else takes over, or does something else. */
@@ -98,6 +113,6 @@ function describeOp(op: Op): string {
     case "setStanding":
       return `reported on the account of ${userOf(op.address)}`;
     case "setAttribute":
-      return `changed the ${op.key}`;
+      return MARKS.get(op.key) ?? `changed the ${op.key}`;
   }
 }

@@ -1,7 +1,7 @@
 // Hooks that tie a conversation on screen to the inbox.
 import { useComputed } from "@preact/signals";
 import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
-import type { Choices, Conversation } from "../../client";
+import { type Choices, type Conversation, HttpError } from "../../client";
 import type { Session } from "../account/session";
 import { parseParent, type Route } from "../shell/route";
 import { isPassing } from "../ui/explanations";
@@ -104,9 +104,13 @@ function lastToCall({ document, author }: Stage): number | undefined {
   )?.id;
 }
 
-function newsAfter({ session, document }: Stage, conversation: string, version: number) {
-  const reading = { conversation, reader: session.address, messages: document.messages };
-  return editedByOthers(session.api, reading, version);
+/** A read mark may be from before the reader was last added. */
+function newsAfter({ session: { api, address }, document }: Stage, id: string, version: number) {
+  const reading = { conversation: id, reader: address, messages: document.messages };
+  return editedByOthers(api, reading, version).catch(async (error: unknown) => {
+    if (!(error instanceof HttpError) || error.status !== 403) throw error;
+    return editedByOthers(api, reading, await api.firstVersion(id));
+  });
 }
 
 /** Tells the signposts of others' edits, and of what is in the search box. */

@@ -1,6 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { useSession } from "../account/session";
-import { findMistake, HISTORY_WARNING, parseAddresses } from "../conversation/addresses";
+import { findMistake, HISTORY_HIDDEN, parseAddresses } from "../conversation/addresses";
 import { PeopleField } from "../conversation/people-field";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { navigate } from "./route";
@@ -38,7 +38,7 @@ export function NewConversationDialog() {
           known={session.inbox.people().filter((address) => address !== session.address)}
           isIn={(address) => address === session.address}
         />
-        <p class="note">{HISTORY_WARNING}</p>
+        <p class="note">{HISTORY_HIDDEN}</p>
       </DialogForm>
     </Dialog>
   );

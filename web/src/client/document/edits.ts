@@ -75,7 +75,22 @@ export class Edits {
   setParticipant(address: string, role: Role): void {
     checkParticipant(address, role);
     if (address !== this.author && this.document.lists(address)) this.set({ op: ROLE_CHANGE_MARK });
+    const creates = address === this.author && this.document.participants.size === 0;
     this.set({ op: { kind: "setParticipant", address, role } });
+    if (creates) this.markHistory(false);
+  }
+
+  /** Says whether people may read what was deleted before they were added. Only an owner may. */
+  shareHistory(shared: boolean): void {
+    if (this.document.participants.get(this.author) !== "owner")
+      throw new RangeError("Only an owner may share or hide a history.");
+    this.setParticipant(this.author, "owner");
+    this.markHistory(shared);
+  }
+
+  /** It counts only after its author makes themselves owner, which nobody else may. */
+  private markHistory(shared: boolean): void {
+    this.setAttribute(shared ? "history-shared" : "history-hidden", "");
   }
 
   removeParticipant(address: string): void {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lattice.document.Attributes;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Limits;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.Op;
@@ -93,14 +94,30 @@ public final class Editor {
     if (document().listsAnother(address)) {
       setAttribute(RoleChangeMark.OP.key(), RoleChangeMark.OP.value());
     }
+    boolean creates = address.equals(document().author()) && document().participants().isEmpty();
     ops.add(document().setParticipant(address, role));
-    return this;
+    return creates ? mark(HistoryChoice.HIDDEN) : this;
   }
 
   public Editor removeParticipant(String address) {
     checkChangeOf.accept(address);
     ops.add(document().removeParticipant(address));
     return this;
+  }
+
+  /**
+   * Says whether people may read what was deleted before they were added, which in a new
+   * conversation they may not. Only an owner may.
+   */
+  public Editor shareHistory(boolean shared) {
+    String author = document().author();
+    checkState(document().role(author) == Role.OWNER, "only an owner may share or hide a history");
+    setParticipant(author, Role.OWNER);
+    return mark(HistoryChoice.of(shared));
+  }
+
+  private Editor mark(HistoryChoice choice) {
+    return setAttribute(choice.mark().key(), choice.mark().value());
   }
 
   /** Sets an attribute of the conversation, such as "title". An empty value removes it. */

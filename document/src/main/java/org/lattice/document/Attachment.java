@@ -88,13 +88,23 @@ public record Attachment(String digest, String name, long size, String type) {
   }
 
   /** The first in the present text that has this digest. */
-  public static @Nullable Attachment find(Conversation document, String digest) {
+  public static @Nullable Attachment find(Document document, String digest) {
     for (Message message : document.inOrder()) {
-      for (Leaf leaf : message.items.leaves()) {
-        for (int i = 0; leaf.hasAttributes() && i < leaf.size; i++) {
-          if (leaf.item(i) == ITEM.charAt(0) && digest.equals(leaf.attributes(i).get(KEY))) {
-            return of(leaf.attributes(i));
-          }
+      Attachment found = find(document, message.id, digest);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
+  }
+
+  /** The same in one message, which need not exist. */
+  public static @Nullable Attachment find(Document document, long message, String digest) {
+    Message found = document.find(message);
+    for (Leaf leaf : found == null ? List.<Leaf>of() : found.items.leaves()) {
+      for (int i = 0; leaf.hasAttributes() && i < leaf.size; i++) {
+        if (leaf.item(i) == ITEM.charAt(0) && digest.equals(leaf.attributes(i).get(KEY))) {
+          return of(leaf.attributes(i));
         }
       }
     }

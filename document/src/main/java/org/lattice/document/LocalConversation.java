@@ -138,6 +138,10 @@ public final class LocalConversation extends Document {
     return own(new Op.SetParticipant(address, role));
   }
 
+  public String author() {
+    return author;
+  }
+
   /** Whether the address takes part, and is not this writer's own. */
   public boolean listsAnother(String address) {
     return !address.equals(author)

@@ -49,6 +49,7 @@ class LateFilesTest extends Story {
     awaitSaved(alice);
     federation.heal(B);
     federation.runFor(ofMinutes(2));
+    alice.edit(editor -> editor.shareHistory(true));
 
     invite(BOB);
 

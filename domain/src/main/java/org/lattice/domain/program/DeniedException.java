@@ -8,6 +8,9 @@ public final class DeniedException extends RuntimeException {
   public static final String KEY_REUSED = "key_reused";
   public static final String OVER_QUOTA = "over_quota";
 
+  /** The version is from before the caller was added. */
+  public static final String HISTORY_HIDDEN = "history_hidden";
+
   private final String code;
 
   /** The code is one of those above, or of a document's refusals. */

@@ -42,7 +42,7 @@ public final class EventSubscription {
     return open(
         domain,
         follower,
-        (services, document) -> at(services, document, after.orElse(document.version())));
+        (services, document) -> at(services, document, follower, after.orElse(document.version())));
   }
 
   /** Goes on from an event of an earlier stream, or ends as diverged if that may have been lost. */
@@ -53,9 +53,10 @@ public final class EventSubscription {
             follower,
             (services, document) -> {
               Reads.checkVersion(last.witness(), document);
+              Reads.checkReadable(services.ledger(), follower.address(), last.version(), document);
               return isLost(services.ledger(), document, last)
                   ? diverged()
-                  : at(services, document, last.version());
+                  : at(services, document, follower, last.version());
             })
         .exceptionallyCompose(
             failure ->
@@ -124,8 +125,9 @@ public final class EventSubscription {
         });
   }
 
-  private static Open.Builder at(Services services, Conversation document, long version) {
-    Reads.checkVersion(version, document);
+  private static Open.Builder at(
+      Services services, Conversation document, Follower follower, long version) {
+    Reads.checkReadable(services.ledger(), follower.address(), version, document);
     return Open.newBuilder()
         .setVersion(version)
         .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));

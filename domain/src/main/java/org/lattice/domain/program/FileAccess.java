@@ -16,6 +16,7 @@ import org.lattice.domain.call.NotHeldException;
 import org.lattice.domain.files.FileId;
 import org.lattice.domain.files.NoRoomException;
 import org.lattice.domain.files.NotHereYetException;
+import org.lattice.domain.files.PastFiles;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.files.Upload;
 import org.lattice.domain.ledger.Ledger;
@@ -77,9 +78,27 @@ public final class FileAccess {
   public CompletableFuture<FileRow> find(String digest, long patienceNanos) {
     checkArgument(Attachment.isDigest(digest), "A digest is a SHA-256 in lower-case hex.");
     FileId id = new FileId(conversation, digest);
-    return reads
-        .start(conversation, document -> call(services -> name(services, document, id)))
-        .thenCompose(name -> call(services -> services.files().await(id, name, patienceNanos)))
+    return reads.start(
+        conversation, document -> call(services -> find(services, document, id, patienceNanos)));
+  }
+
+  /** A stored name may be one that the account may not see. */
+  private CompletableFuture<FileRow> find(
+      Services services, Conversation document, FileId id, long patienceNanos) {
+    PastFiles past = services.files().past();
+    if (!past.limits(conversation, address)) {
+      return name(services, document, id).thenCompose(name -> await(id, name, patienceNanos));
+    }
+    return past.nameFor(address, id, document)
+        .thenApply(name -> name.orElseThrow(() -> notFound(UNNAMED)))
+        .thenCompose(
+            name ->
+                await(id, name, patienceNanos)
+                    .thenApply(file -> file.toBuilder().setName(name).build()));
+  }
+
+  private CompletableFuture<FileRow> await(FileId id, String name, long patienceNanos) {
+    return call(services -> services.files().await(id, name, patienceNanos))
         .thenApply(file -> file.orElseThrow(() -> notFound(LOST)));
   }
 

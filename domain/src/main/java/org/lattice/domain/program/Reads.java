@@ -1,5 +1,6 @@
 package org.lattice.domain.program;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +14,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
@@ -21,8 +23,9 @@ import org.lattice.domain.service.Services;
 import org.lattice.protocol.Version;
 
 /**
- * What one account may read: all of each conversation whose checked document has it as a
- * participant, as of the domain's latest commit. Any other fails with {@link DeniedException}.
+ * What one account may read: each conversation whose checked document has it as a participant, as
+ * of the domain's latest commit, and from {@link Access#readsFrom} on. Anything else fails with
+ * {@link DeniedException}.
  */
 public final class Reads {
   private final DomainAccess domain;
@@ -30,6 +33,14 @@ public final class Reads {
 
   /** Consecutive versions, and the newest that the conversation has. */
   public record Changes(List<Version> versions, long head) {}
+
+  /**
+   * How much of a history the account may read.
+   *
+   * @param from the first version
+   * @param shared whether people may read what was deleted before they were added
+   */
+  public record History(long from, boolean shared) {}
 
   public Reads(DomainAccess domain, String address) {
     this.domain = domain;
@@ -73,16 +84,28 @@ public final class Reads {
     return start(
         conversation,
         document -> {
-          checkVersion(version, document);
+          checkReadable(version, document);
           return version == document.version()
               ? completedFuture(document.freeze())
               : domain.call(services -> services.rewinds().to(conversation, version, aside));
         });
   }
 
+  public CompletableFuture<History> history(String conversation) {
+    return document(
+        conversation,
+        _ -> {
+          Ledger ledger = ledger();
+          ConversationCopy copy = ledger.conversation(conversation);
+          return new History(
+              ledger.access().readsFrom(copy, address),
+              ledger.format() < Access.FORMAT_THAT_HIDES || ledger.access().sharesHistory(copy));
+        });
+  }
+
   /** There may be fewer than the limit before the head. */
   public CompletableFuture<Changes> changes(String conversation, long after, int limit) {
-    return document(conversation, document -> checkVersion(after, document))
+    return document(conversation, document -> checkReadable(after, document))
         .thenCompose(
             head ->
                 new Inspector(domain)
@@ -93,8 +116,10 @@ public final class Reads {
 
   /** A page of signed history. Access is checked again after it, which may run to a later head. */
   public CompletableFuture<Inspector.Export> export(String conversation, long after) {
-    return start(conversation, _ -> new Inspector(domain).export(conversation, after))
-        .thenCompose(page -> document(conversation, _ -> page));
+    Function<Conversation, Long> whole = document -> checkReadable(0, document);
+    return document(conversation, whole)
+        .thenCompose(_ -> new Inspector(domain).export(conversation, after))
+        .thenCompose(page -> document(conversation, whole).thenApply(_ -> page));
   }
 
   /** As {@link #document}, for work that goes on after the document has been read. */
@@ -187,6 +212,28 @@ public final class Reads {
         .<Started<T>>read(
             conversation, document -> new Started<>(completedFuture(document).thenCompose(work)))
         .thenCompose(Started::result);
+  }
+
+  /** While the document is at hand. */
+  private Ledger ledger() {
+    return requireNonNull(domain.services()).ledger();
+  }
+
+  private long checkReadable(long version, Conversation document) {
+    return checkReadable(ledger(), address, version, document);
+  }
+
+  /** As {@link #checkVersion}, for one that an admitted account asks for. */
+  static long checkReadable(Ledger ledger, String address, long version, Conversation document) {
+    long head = checkVersion(version, document);
+    ConversationCopy copy = ledger.conversation(document.id());
+    if (!ledger.access().mayRead(copy, address, version)) {
+      throw new DeniedException(
+          DeniedException.HISTORY_HIDDEN,
+          "Your history begins at version %d, when you were added. An owner can share the rest."
+              .formatted(ledger.access().readsFrom(copy, address)));
+    }
+    return head;
   }
 
   /** Returns the document's version. */

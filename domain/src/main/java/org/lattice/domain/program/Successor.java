@@ -25,6 +25,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
@@ -32,6 +33,8 @@ import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Budget;
+import org.lattice.domain.files.FileId;
+import org.lattice.domain.files.PastFiles;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
@@ -228,7 +231,8 @@ public final class Successor {
         .thenCompose(then -> aside.run(() -> plan(then, wish.peopleGiven(found)).instalments()))
         .thenCompose(
             all -> {
-              List<Op> made = Stored.delta(earlier.getCreation()).ops();
+              List<Op> made = new ArrayList<>(Stored.delta(earlier.getCreation()).ops());
+              made.remove(HistoryChoice.HIDDEN.mark());
               require(
                   made.subList(1, made.size())
                       .equals(Stored.delta(all.getFirst().getCreation()).ops()));
@@ -260,6 +264,7 @@ public final class Successor {
                 aside
                     .run(() -> plan(origin, people))
                     .thenApply(plan -> plan.within(domain.settings().commons().smallest()))
+                    .thenCompose(plan -> checkFiles(origin.id(), plan))
                     .thenApply(plan -> plan.weighed(store, origin.id())))
         .thenCompose(
             all -> {
@@ -270,6 +275,31 @@ public final class Successor {
               return last;
             })
         .thenApply(Successor::saved);
+  }
+
+  /** The caller may have typed the digest of a file from before their time. */
+  private CompletableFuture<Plan> checkFiles(String origin, Plan plan) {
+    return domain.call(
+        services -> {
+          PastFiles past = services.files().past();
+          CompletableFuture<Plan> checked = completedFuture(plan);
+          if (past.limits(origin, caller.address())) {
+            for (String digest : plan.files().keySet()) {
+              checked =
+                  checked
+                      .thenCompose(_ -> past.mayCopy(caller.address(), new FileId(origin, digest)))
+                      .thenApply(allowed -> allowed ? plan : refuseFile(digest));
+            }
+          }
+          return checked;
+        });
+  }
+
+  private static Plan refuseFile(String digest) {
+    throw new DeniedException(
+        DeniedException.HISTORY_HIDDEN,
+        "The file %s was deleted before you were added. Take it out of the text first."
+            .formatted(digest));
   }
 
   /** All are made first, so that what cannot be copied is refused before anything is written. */

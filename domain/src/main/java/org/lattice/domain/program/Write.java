@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -357,7 +358,7 @@ public final class Write {
             throw exists(conversation);
           }
           checkDenial(services, document, change);
-          return submit(services, document, change, deltas(services, document, change))
+          return submit(services, document, change, creations(services, document, change))
               .thenApply(
                   outcome -> {
                     if (outcome instanceof Outcome.Refused refused
@@ -367,6 +368,24 @@ public final class Write {
                     return outcome;
                   });
         });
+  }
+
+  /**
+   * A creation says that the history is hidden, so that domains which come later know it. A node of
+   * release 0.5.0 makes and recognises it only without that.
+   */
+  private List<Delta> creations(Services services, Conversation document, Change change) {
+    List<Delta> all = new ArrayList<>(deltas(services, document, change));
+    Delta plain = all.getFirst();
+    List<Op> ops = new ArrayList<>(plain.ops());
+    ops.add(1, HistoryChoice.HIDDEN.mark());
+    try {
+      Delta marked = Delta.of(writer, 1, 0, plain.baseHash(), ByteString.EMPTY, ops);
+      all.add(services.ledger().format() >= Access.FORMAT_THAT_HIDES ? 0 : all.size(), marked);
+    } catch (IllegalArgumentException _) {
+      // A full delta has no room for it. Domains that are there already hide it all the same.
+    }
+    return all;
   }
 
   /**
@@ -410,6 +429,7 @@ public final class Write {
       if (!admitted) {
         throw DeniedException.notFound(conversation);
       }
+      checkHistory(services.ledger(), document, change);
       // It must go by the very document from which the delta is made.
       ReplyCheck check =
           change instanceof Change.Plain plain && ReplyCheck.mayApply(plain.ops())
@@ -431,6 +451,22 @@ public final class Write {
     return lost != null
         ? completedFuture(lost)
         : submit(services, document, change, repeated(services, document, change));
+  }
+
+  /** An edit's answer tells how long the text was at its base. */
+  private void checkHistory(Ledger ledger, Conversation document, Change change) {
+    if (!(change instanceof Change.Plain plain)) {
+      Reads.checkReadable(ledger, caller.address(), change.base(), document);
+    } else if (HistoryChoice.in(plain.ops(), caller.address()) != null) {
+      if (document.role(caller.address()) != Role.OWNER) {
+        throw new DeniedException(
+            Refusal.FORBIDDEN, "Only an owner may share or hide the history.");
+      }
+      if (ledger.format() < Access.FORMAT_THAT_HIDES) {
+        throw new UnavailableException(
+            "hiding a history needs this domain's upgrade to be finished");
+      }
+    }
   }
 
   /**

@@ -122,9 +122,13 @@ public final class Services {
     muster = new Muster(beside, mapLog, environment, statusChanged);
     names = new SharedNames(scope, ledger, leadership, gathering);
     contacts = new Contacts(environment.loop(), names);
+    rewinds = new Rewinds(scope, ledger, calls);
     files =
         new ShardFiles(
-            new FileParts(scope, ledger, leadership, calls, gathering), environment, settings);
+            new FileParts(scope, ledger, leadership, calls, gathering),
+            environment,
+            settings,
+            rewinds);
     copies = new Copies(scope, ledger, leadership, calls, () -> environment.log().status().era());
     SessionParts parts =
         new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
@@ -142,7 +146,6 @@ public final class Services {
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
     News news = new News(scope, background, ledger, () -> environment.log().status().era());
     sessions = new Sessions(settings, parts, doors, sharedAccounts, views, news);
-    rewinds = new Rewinds(scope, ledger, calls);
     scope.execute(ledger.keyClock()::keepSaving);
     standings = new Standings(scope, ledger, leadership::send, new Hosts());
     pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());

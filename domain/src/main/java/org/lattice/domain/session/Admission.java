@@ -153,7 +153,7 @@ final class Admission {
     if (document == null || document.version() < viewer.needs) {
       return;
     }
-    boolean admitted = creating || access.admits(copy, document, address);
+    boolean admitted = creating || (access.admits(copy, document, address) && hasStayed(viewer));
     if (!admitted && !viewer.resumed) {
       turnAway(viewer, document.version());
     } else if (document.version() < viewer.open.getVersion()) {
@@ -238,6 +238,10 @@ final class Admission {
       return;
     }
     long version = viewer.open.getVersion();
+    if (!viewer.resumed && !access.mayRead(copy, viewer.session.address(), version)) {
+      viewer.close(Closed.Cause.REMOVED);
+      return;
+    }
     if (!parts.ledger().histories().hashAt(copy, version).equals(viewer.open.getHash())) {
       viewer.close(Closed.Cause.DIVERGED);
       return;
@@ -290,7 +294,7 @@ final class Admission {
         parts.ledger().histories().after(copy, viewer.position).versionsAfter(viewer.position);
     next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
     int removal =
-        access.admits(copy, document, viewer.session.address())
+        access.admits(copy, document, viewer.session.address()) && hasStayed(viewer)
             ? -1
             : Iterables.indexOf(next, version -> removes(version, viewer));
     next = removal < 0 ? next : next.subList(0, removal + 1);
@@ -304,6 +308,11 @@ final class Admission {
     }
     view.showStatus(viewer);
     return viewer.state == State.RESUMING;
+  }
+
+  /** One who was removed after being let in, and added again, may not see what lies between. */
+  private boolean hasStayed(Viewer viewer) {
+    return !viewer.resumed || access.mayRead(copy, viewer.session.address(), viewer.admittedAt);
   }
 
   private static boolean removes(Version version, Viewer viewer) {

@@ -469,7 +469,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         String address = viewer.session.address();
         if (viewer.state == Viewer.State.LIVE
             && !address.equals(creator)
-            && !ledger.access().admits(copy, document, address)) {
+            && !mayFollow(address, document, 0)) {
           viewer.close(Closed.Cause.NOT_FOUND);
         }
       }
@@ -496,8 +496,8 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   private void dismiss(String address, Conversation document) {
-    if (ledger.access().admits(copy, document, address)) {
-      return; // Added again since, so the whole history is theirs to read.
+    if (mayFollow(address, document, shown)) {
+      return; // Added again since, and what lies between is theirs to read.
     }
     for (Viewer viewer : List.copyOf(viewers)) {
       // One that is still resuming ends when it gets there.
@@ -505,6 +505,11 @@ final class View implements Room.Audience, ConversationCopy.Reader {
         viewer.close(Closed.Cause.REMOVED);
       }
     }
+  }
+
+  private boolean mayFollow(String address, Conversation document, long after) {
+    return ledger.access().admits(copy, document, address)
+        && ledger.access().mayRead(copy, address, after);
   }
 
   private void keepHouse() {

@@ -36,6 +36,7 @@ final class Heirlooms {
 
   private final FileParts parts;
   private final FileStore files;
+  private final PastFiles past;
   private final Function<FileQuestion, CompletableFuture<Fetching>> leader;
 
   /** By the hash of a conversation's head, what it says that it continues, or nothing. */
@@ -45,10 +46,12 @@ final class Heirlooms {
   Heirlooms(
       FileParts parts,
       FileStore files,
+      PastFiles past,
       Function<FileQuestion, CompletableFuture<Fetching>> leader) {
     this.leader = leader;
     this.parts = parts;
     this.files = files;
+    this.past = past;
   }
 
   void serve(BooleanSupplier serving) {
@@ -137,18 +140,25 @@ final class Heirlooms {
     FileId id = new FileId(question.getConversation(), question.getDigest());
     return parts
         .calls()
-        .read(() -> Optional.ofNullable(files.find(id)))
+        .read(() -> id)
+        .thenCompose(_ -> mayRead(id, question))
         .thenCompose(
-            found ->
-                !mayRead(question)
+            allowed ->
+                !allowed
                     ? completedFuture(FileChunk.getDefaultInstance())
-                    : found
+                    : Optional.ofNullable(files.find(id))
                         .map(file -> present(id, file, question.getOffset()))
                         .orElseGet(() -> lacking(question)));
   }
 
-  private boolean mayRead(FileQuestion question) {
-    return question.getReader().isEmpty() || OriginClaims.hold(parts.ledger(), question);
+  private CompletableFuture<Boolean> mayRead(FileId id, FileQuestion question) {
+    String reader = question.getReader();
+    if (reader.isEmpty() || !OriginClaims.hold(parts.ledger(), question)) {
+      return completedFuture(reader.isEmpty());
+    }
+    return past.limits(id.conversation(), reader)
+        ? past.nameFor(reader, id, null).thenApply(Optional::isPresent)
+        : completedFuture(true);
   }
 
   private CompletableFuture<FileChunk> present(FileId id, FileRow file, long offset) {

@@ -33,6 +33,7 @@ import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileQuestion;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
@@ -56,20 +57,22 @@ public final class ShardFiles {
   private final Ledger ledger;
   private final Leadership leadership;
   private final FileStore files;
+  private final PastFiles past;
   private final Heirlooms heirlooms;
   private final Tally ofAccounts;
   private final Tally ofAll;
   private @Nullable Term term;
   private boolean serving;
 
-  public ShardFiles(FileParts parts, Environment environment, Settings settings) {
+  public ShardFiles(FileParts parts, Environment environment, Settings settings, Rewinds rewinds) {
     this.parts = parts;
     this.ledger = parts.ledger();
     this.leadership = parts.leadership();
     this.files = new FileStore(parts, environment, settings.fileQuotas());
     this.ofAccounts = new Tally(parts.loop(), settings.commons(), "uploads", MOST_UPLOADS_OF_ONE);
     this.ofAll = new Tally(parts.loop(), settings.commons(), "all uploads", MOST_UPLOADS);
-    this.heirlooms = new Heirlooms(parts, files, this::askLeader);
+    this.past = new PastFiles(parts, files, rewinds, parts.loop().guard(environment.aside()));
+    this.heirlooms = new Heirlooms(parts, files, past, this::askLeader);
     leadership.listen(files);
     leadership.calls().serve(WANTED, this::wanted);
     heirlooms.serve(() -> serving);
@@ -107,7 +110,18 @@ public final class ShardFiles {
             (_, _) -> {
               ofAccounts.release(terms.payer());
               ofAll.release("");
-            });
+            })
+        .thenCompose(
+            kept ->
+                past.noteUpload(
+                        terms.payer(),
+                        new FileId(terms.conversation(), kept.digest()),
+                        terms.name())
+                    .thenApply(_ -> kept));
+  }
+
+  public PastFiles past() {
+    return past;
   }
 
   /** Whether the bytes are here, or were lacking when the history named them. */

@@ -8,10 +8,15 @@ import org.lattice.document.WriterId;
 
 /** What this domain knows of its own accounts' right to a conversation, beyond the document. */
 public final class Access {
-  private final Invitations invitations;
+  /** Until this format is active, a server shows all its participants the whole history. */
+  public static final int FORMAT_THAT_HIDES = Newcomers.FIRST_FORMAT;
 
-  Access(Invitations invitations) {
+  private final Invitations invitations;
+  private final Newcomers newcomers;
+
+  Access(Invitations invitations, Newcomers newcomers) {
     this.invitations = invitations;
+    this.newcomers = newcomers;
   }
 
   /**
@@ -23,6 +28,25 @@ public final class Access {
         && (document.version() >= copy.version || copy.locals.contains(address))
         && !isLeaving(copy, address)
         && !isBarred(copy, address);
+  }
+
+  /**
+   * The first version whose document an admitted account may read. It may read the changes after
+   * that one. No earlier document or change may reach it, by any call.
+   */
+  public long readsFrom(ConversationCopy copy, String address) {
+    long joined = newcomers.joinedAt(copy, address);
+    return joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, joined) ? 0 : joined;
+  }
+
+  /** Whether the version is no earlier than {@link #readsFrom}. It reads one row for most. */
+  public boolean mayRead(ConversationCopy copy, String address, long version) {
+    return version >= newcomers.joinedAt(copy, address) || version >= readsFrom(copy, address);
+  }
+
+  /** Whether people may read what was deleted before they were added. */
+  public boolean sharesHistory(ConversationCopy copy) {
+    return newcomers.isShared(copy);
   }
 
   /** Whether the account seems to be admitted. Only the checked document can say that it is. */

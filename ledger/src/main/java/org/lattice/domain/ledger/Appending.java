@@ -169,6 +169,9 @@ final class Appending {
     }
     if (copy.version < version) {
       copy.changedIndex = effects.index;
+      if (effects.format >= Newcomers.FIRST_FORMAT) {
+        ledger.newcomers().cut(copy);
+      }
       effects.announce(listener -> listener.cut(copy, locals));
     } else if (!mending.isEmpty()) {
       ledger.cache().mend(copy, startVersion, mending);

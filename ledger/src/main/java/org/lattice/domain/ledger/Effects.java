@@ -84,6 +84,9 @@ final class Effects {
     if (format >= 4 && segment.outline().mentions()) {
       MentionRows.note(this, segment, localsBefore);
       FileRows.note(ledger.store(), copy, segment);
+      if (format >= Newcomers.FIRST_FORMAT) {
+        FileRows.noteNamings(ledger.store(), segment);
+      }
     }
     announce(listener -> listener.appended(copy, segment));
   }
@@ -93,11 +96,17 @@ final class Effects {
     Store.Batch rows = new Store.Batch();
     boolean reviews = false;
     for (Version version : segment.versions()) {
+      if (format >= Newcomers.FIRST_FORMAT) {
+        ledger.newcomers().noteChoice(copy.id(), version, orderedNow);
+      }
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && copy.isLocal(set.address())) {
           locals = locals != null ? locals : new TreeSet<>(copy.locals);
           // Only history that will fail its check can pass the limit.
           if (locals.size() < Limits.PARTICIPANTS) {
+            if (format >= Newcomers.FIRST_FORMAT && joins(set.address(), locals)) {
+              Newcomers.noteJoining(rows, copy.id(), set.address(), version);
+            }
             if (isUnwanted(version, set.address())) {
               byte[] row =
                   Blocks.declined(
@@ -155,6 +164,13 @@ final class Effects {
       ledger.cache().weigh(copy);
       ledger.meet(copy.host());
     }
+  }
+
+  /** Whether setting its role lets an account in, be it listed already. */
+  private boolean joins(String address, Set<String> locals) {
+    return !locals.contains(address)
+        || ledger.invitations().predatesAccount(address, copy.id())
+        || ledger.invitations().isDeclined(address, copy.id());
   }
 
   /** A store that release 0.4.0 left may have this entry's row, or a later one's, already. */

@@ -1,11 +1,15 @@
 package org.lattice.domain.ledger;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
+import org.lattice.document.Op;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.domain.proto.FilesProto.NamingRow;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -25,6 +29,40 @@ public final class FileRows {
             (digest, due) ->
                 store.write(
                     new Store.Batch().put(Keys.FILE_DUE.of(copy.id(), digest), due.toByteArray())));
+  }
+
+  static void noteNamings(Store store, Segment segment) {
+    Store.Batch rows = new Store.Batch();
+    for (Version version : segment.versions()) {
+      String author = version.writer().author();
+      for (Op op : version.entry().delta().ops()) {
+        if (op instanceof Op.Edit edit) {
+          for (Attachment file : Attachment.namedBy(List.of(edit)).toList()) {
+            var row =
+                NamingRow.newBuilder()
+                    .setAuthor(author)
+                    .setVersion(version.number())
+                    .setMessage(edit.message())
+                    .setName(file.name());
+            rows.put(
+                Keys.FILE_NAMING.of(segment.conversation(), file.digest(), author),
+                row.build().toByteArray());
+          }
+        }
+      }
+    }
+    if (rows.size() > 0) {
+      store.write(rows);
+    }
+  }
+
+  /** One for each author who has named the file. They may be ahead of the checked history. */
+  public static List<NamingRow> namings(Store store, String conversation, String digest) {
+    List<NamingRow> rows = new ArrayList<>();
+    byte[] prefix = Keys.FILE_NAMING.of(conversation, digest);
+    store.scan(
+        prefix, Keys.end(prefix), (_, row) -> rows.add(Stored.parse(NamingRow.parser(), row)));
+    return rows;
   }
 
   /** By digest, the files that the segment names, and that are neither stored nor due. */

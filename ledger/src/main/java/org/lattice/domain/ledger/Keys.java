@@ -57,7 +57,10 @@ public enum Keys {
   SHEDDING('0', Owner.EACH),
   /** Name: the log index that created the account. */
   CREATED('A', Owner.ACCOUNTS),
-  /** No parts: when the domain last started from an empty store or a backup, in milliseconds. */
+  /**
+   * No parts: when the domain last started from an empty store or a backup, in milliseconds.
+   * "newcomers": when format 6 began.
+   */
   BEGAN('B', Owner.EACH),
   /** Log index, conversation, address whose standing there may need stating: nothing. */
   REVIEW('V', Owner.CONVERSATION_AFTER_INDEX),
@@ -126,6 +129,12 @@ public enum Keys {
   FILE_CLAIM('.', Owner.CONVERSATION_AFTER_NAME),
   /** No parts: the last conversation whose history was read for files, or nothing once all were. */
   FILE_STOCKTAKING(';', Owner.EACH),
+  /** Conversation, digest, an author or "": NamingRow. */
+  FILE_NAMING(0x90, Owner.CONVERSATION),
+  /** Conversation, address: the version from which it may read, if the past is hidden. */
+  JOINED(0x91, Owner.CONVERSATION),
+  /** Conversation: nothing if its past is hidden from those who join, and 1 if it is shared. */
+  HISTORY_CHOICE(0x92, Owner.CONVERSATION),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

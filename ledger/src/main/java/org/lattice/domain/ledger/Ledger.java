@@ -54,6 +54,7 @@ public final class Ledger {
   private final Documents documents;
   private final Refusals refusals;
   private final Invitations invitations;
+  private final Newcomers newcomers;
   private final Access access;
   private final Divergences divergences;
   private final EntryDecider decider;
@@ -151,7 +152,8 @@ public final class Ledger {
     this.twins = new Twins(domain, store, keyring, signers.signaturesForAnyThread());
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
-    this.access = new Access(invitations);
+    this.newcomers = new Newcomers(store, histories);
+    this.access = new Access(invitations, newcomers);
     this.divergences = new Divergences(store, histories);
     this.decider = new EntryDecider(this, entryStore, store, cache);
   }
@@ -178,6 +180,7 @@ public final class Ledger {
     Stored.checkFormat(round.getFormat());
     if (round.getFormat() > format) {
       format = round.getFormat();
+      newcomers.formatRaised(format, round.getTimeMs());
       SettledMark.raiseFormat(store, format);
       packer.formatIs(format);
     }
@@ -380,6 +383,10 @@ public final class Ledger {
 
   public Invitations invitations() {
     return invitations;
+  }
+
+  Newcomers newcomers() {
+    return newcomers;
   }
 
   public Access access() {

@@ -108,7 +108,7 @@ final class Bodies {
   /** The status that goes with the code of a denial or a refusal. */
   static int status(String code) {
     return switch (code) {
-      case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT -> 403;
+      case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT, DeniedException.HISTORY_HIDDEN -> 403;
       case DeniedException.NOT_FOUND, Refusal.NO_MESSAGE -> 404;
       case Refusal.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;
       case Refusal.TOO_LARGE, DeniedException.OVER_QUOTA -> 413;

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.lattice.document.Names;
 import org.lattice.domain.program.People;
+import org.lattice.domain.program.Reads;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
@@ -14,7 +15,11 @@ final class PeopleCalls {
   private record Found(String address, String status) {}
 
   private record Roster(
-      long version, boolean orphaned, List<Bodies.Listed> participants, CopyStatus copy) {}
+      long version,
+      boolean orphaned,
+      List<Bodies.Listed> participants,
+      Reads.History history,
+      CopyStatus copy) {}
 
   private PeopleCalls() {}
 
@@ -28,10 +33,15 @@ final class PeopleCalls {
     return call.takeMemoryFor(0, false)
         .thenCompose(_ -> People.roster(call.domain(), call.reads(), call.conversation()))
         .thenCompose(
-            roster -> {
-              CopyStatus status = copy.get();
-              return call.render(() -> status.inHeader(Bodies.json(body(roster, status))));
-            });
+            roster ->
+                call.reads()
+                    .history(call.conversation())
+                    .thenCompose(history -> render(call, roster, history, copy.get())));
+  }
+
+  private static CompletableFuture<Response> render(
+      Call call, People.Roster roster, Reads.History history, CopyStatus status) {
+    return call.render(() -> status.inHeader(Bodies.json(body(roster, history, status))));
   }
 
   /** Takes any spelling. */
@@ -43,13 +53,14 @@ final class PeopleCalls {
     return address;
   }
 
-  private static Roster body(People.Roster roster, CopyStatus status) {
+  private static Roster body(People.Roster roster, Reads.History history, CopyStatus status) {
     return new Roster(
         roster.version(),
         roster.orphaned(),
         roster.participants().stream()
             .map(one -> Bodies.listed(one.address(), one.role(), one.status()))
             .toList(),
+        history,
         status);
   }
 }

@@ -148,8 +148,17 @@ final class ReadCalls {
   }
 
   static CompletableFuture<Response> changes(Call call, Supplier<CopyStatus> copy) {
+    OptionalLong after = call.version("after");
+    return after.isPresent()
+        ? changesAfter(call, copy, after.getAsLong())
+        : call.reads()
+            .history(call.conversation())
+            .thenCompose(history -> changesAfter(call, copy, history.from()));
+  }
+
+  private static CompletableFuture<Response> changesAfter(
+      Call call, Supplier<CopyStatus> copy, long after) {
     String conversation = call.conversation();
-    long after = call.version("after").orElse(0);
     int limit = (int) call.request().number("limit", 1, MOST_CHANGES, USUAL_CHANGES);
     boolean protobuf = wantsProtobuf(call);
     return call.takeMemoryFor(after, false)

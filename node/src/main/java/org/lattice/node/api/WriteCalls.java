@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attributes;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
@@ -60,6 +62,7 @@ final class WriteCalls {
       @Nullable String title,
       @Nullable Map<String, String> attributes,
       @Nullable List<Bodies.Participant> participants,
+      @JsonProperty("shareHistory") @Nullable Boolean shareHistory,
       @Nullable String text,
       @Nullable List<Bodies.Text> spans,
       @Nullable String markdown)
@@ -71,7 +74,10 @@ final class WriteCalls {
       @Nullable List<Bodies.Participant> participants,
       @Nullable List<String> inherited) {}
 
-  private record Naming(@Nullable String title, @Nullable Map<String, String> attributes) {}
+  private record Settings(
+      @Nullable String title,
+      @Nullable Map<String, String> attributes,
+      @JsonProperty("shareHistory") @Nullable Boolean shareHistory) {}
 
   private record Post(
       @Nullable Long parent,
@@ -113,7 +119,10 @@ final class WriteCalls {
     Write write = write(call);
     String conversation = created(call, body, write);
     checkName(conversation);
-    List<Op> ops = new ArrayList<>(attributeOps(new Naming(body.title(), body.attributes())));
+    List<Op> ops = new ArrayList<>(attributeOps(body.title(), body.attributes()));
+    if (Boolean.TRUE.equals(body.shareHistory())) {
+      ops.addFirst(HistoryChoice.SHARED.mark());
+    }
     if (body.participants() != null) {
       body.participants()
           .forEach(
@@ -191,9 +200,13 @@ final class WriteCalls {
   }
 
   static CompletableFuture<Response> setAttributes(Call call) {
-    List<Op> ops = attributeOps(call.request().json(Naming.class));
+    Settings body = call.request().json(Settings.class);
+    List<Op> ops = new ArrayList<>(attributeOps(body.title(), body.attributes()));
+    if (body.shareHistory() != null) {
+      ops.addAll(HistoryChoice.of(body.shareHistory()).by(call.address()));
+    }
     if (ops.isEmpty()) {
-      throw HttpException.badRequest("Give a title or some attributes.");
+      throw HttpException.badRequest("Give a title, some attributes or shareHistory.");
     }
     if (ops.stream()
         .noneMatch(
@@ -319,10 +332,11 @@ final class WriteCalls {
   }
 
   /** In key order, so that the order in the JSON does not make a repeat a different request. */
-  private static List<Op> attributeOps(Naming naming) {
-    Map<String, String> all = new TreeMap<>(attributes(naming.attributes()).asMap());
-    if (naming.title() != null) {
-      all.put("title", naming.title());
+  private static List<Op> attributeOps(
+      @Nullable String title, @Nullable Map<String, String> given) {
+    Map<String, String> all = new TreeMap<>(attributes(given).asMap());
+    if (title != null) {
+      all.put("title", title);
     }
     return all.entrySet().stream()
         .<Op>map(entry -> new Op.SetAttribute(entry.getKey(), entry.getValue()))

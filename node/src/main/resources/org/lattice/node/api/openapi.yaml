@@ -272,6 +272,10 @@ paths:
                 title: { type: string }
                 attributes: { $ref: "#/components/schemas/Attributes" }
                 participants: { type: array, items: { $ref: "#/components/schemas/Participant" } }
+                shareHistory:
+                  type: boolean
+                  default: false
+                  description: Whether people may read what was deleted before they were added.
                 text: { type: string }
                 spans: { $ref: "#/components/schemas/Spans" }
                 markdown: { $ref: "#/components/schemas/Markdown" }
@@ -326,6 +330,9 @@ paths:
               properties:
                 title: { type: string }
                 attributes: { $ref: "#/components/schemas/Attributes" }
+                shareHistory:
+                  type: boolean
+                  description: For owners. Whether people may read what was deleted before they were added.
       responses:
         "200": { $ref: "#/components/responses/Saved" }
         "202": { $ref: "#/components/responses/Held" }
@@ -476,13 +483,23 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, orphaned, participants, copy]
+                required: [version, orphaned, participants, history, copy]
                 properties:
                   copy: { $ref: "#/components/schemas/CopyStatus" }
                   version: { $ref: "#/components/schemas/Version" }
                   orphaned:
                     type: boolean
                     description: No owner is present, so an editor may make themselves one.
+                  history:
+                    type: object
+                    required: [from, shared]
+                    properties:
+                      from:
+                        type: integer
+                        description: The first version that you may read. An earlier one answers 403 `history_hidden`.
+                      shared:
+                        type: boolean
+                        description: Whether people may read what was deleted before they were added.
                   participants: { type: array, items: { $ref: "#/components/schemas/Listed" } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -525,7 +542,10 @@ paths:
       operationId: listChanges
       summary: Read the history
       parameters:
-        - { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+        - name: after
+          in: query
+          description: If left out, the first version that you may read.
+          schema: { type: integer, minimum: 0 }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 1000 } }
       responses:
         "200":
@@ -587,7 +607,7 @@ paths:
         - $ref: "#/components/parameters/Version"
       responses:
         "200":
-          description: The file. A history is always whole, and takes no `version`.
+          description: The file. A history is always whole, takes no `version`, and is only for those who may read all of it.
           content:
             text/markdown: {}
             text/html: {}

@@ -46,6 +46,7 @@ class OddValuesTest extends ApiFixture {
       POST|/v1/conversations||{'participants':[{'address':<'x@a.test'>,'role':<'reader'>}],'spans':<null>,'attributes':{'parent':<'a.test/x'>}}
       GET|/v1/conversations/<a.test>/<x>||
       GET|C?version=<1>|Accept|
+      PATCH|C||{'shareHistory':<true>}
       PATCH|C||{'title':<'t'>,'attributes':<{'k':'v'}>}
       POST|C/messages||{'parent':<null>,'spans':[{'text':<'x'>,'attributes':{<'link'>:<'v'>}}]}
       GET|C/messages/<M>?version=<1>||
@@ -64,6 +65,7 @@ class OddValuesTest extends ApiFixture {
       GET|/v1/addresses/<x@a.test>||
       GET|/v1/unread|Authorization|
       GET|C/attention||
+      GET|C/entry||
       PATCH|C/attention||{'muted':<true>,'archived':<false>}
       GET|C/names||
       POST|C/successor|Idempotency-Key|{'name':<null>,'title':<'t'>}

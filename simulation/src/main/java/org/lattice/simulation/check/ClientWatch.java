@@ -38,6 +38,9 @@ final class ClientWatch implements ClientListener {
   /** For each open conversation, the version that the next update must follow. */
   private final Map<String, Long> positions = new HashMap<>();
 
+  /** The version that the last Open of each conversation resumed from, if it did. */
+  private final Map<String, Long> resumes = new HashMap<>();
+
   /** A departure that was known to be refused by the first Open is no ground for closing it. */
   private final Map<String, Set<WriterId>> refusedBeforeOpen = new HashMap<>();
 
@@ -55,6 +58,7 @@ final class ClientWatch implements ClientListener {
     switch (message.getKindCase()) {
       case HELLO -> {
         floors.clear();
+        resumes.clear();
         refusedBeforeOpen.clear();
         positions.clear();
         restores = checker.restores(domain);
@@ -62,6 +66,11 @@ final class ClientWatch implements ClientListener {
       case OPEN -> {
         String id = message.getOpen().getConversation();
         floors.putIfAbsent(id, checker.history(id).shown(domain));
+        if (message.getOpen().getHash().isEmpty()) {
+          resumes.remove(id);
+        } else {
+          resumes.put(id, message.getOpen().getVersion());
+        }
         refusedBeforeOpen.computeIfAbsent(id, _ -> Set.copyOf(checker.history(id).toldRefused()));
       }
       case SUBMIT ->
@@ -212,6 +221,10 @@ final class ClientWatch implements ClientListener {
     // A removal may cross a second Open, and is then about the view that the client still has.
     boolean ofView = floor == null || closed.getCause() == Closed.Cause.REMOVED;
     long since = ofView && position != null ? position : floor != null ? floor : 0;
+    Long resumed = resumes.remove(history.id());
+    if (closed.getCause() == Closed.Cause.REMOVED && floor != null && resumed != null) {
+      since = Math.min(since, resumed); // They may not read what they missed while they were out.
+    }
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
     require(

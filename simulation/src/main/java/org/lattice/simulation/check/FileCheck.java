@@ -16,10 +16,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Attachment;
 import org.lattice.document.Names;
+import org.lattice.domain.Domain;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.simulation.Federation;
@@ -72,7 +74,10 @@ public final class FileCheck {
             Answers.await(federation, where, () -> download(domain, asked, reader.get(), file));
         boolean has = bytes.isPresent();
         require(!has || bytes.get().equals(file.bytes()), "%s has other bytes", where);
-        require(has || !mustKeep(domain, file), "%s is lost", where);
+        require(
+            has || !mustKeep(domain, file) || isKeptFrom(reader.get(), domain, seat, file),
+            "%s is lost",
+            where);
         found.put(domain.name() + "/" + seat, has);
       }
     }
@@ -85,6 +90,20 @@ public final class FileCheck {
         file.digest(),
         found);
     return found.values().stream().filter(has -> has).count();
+  }
+
+  /** Whether the copy has it, but it is not in the text, and the reader came later. */
+  private static boolean isKeptFrom(String reader, SimulatedDomain domain, int seat, Kept file) {
+    String id = file.history().id();
+    Services services = requireNonNull(copy(domain, seat, id).services());
+    return Attachment.find(file.history().document(), file.digest()) == null
+        && services.files().past().limits(id, reader)
+        && FileRows.find(services.ledger().store(), id, file.digest()) != null;
+  }
+
+  private static Domain copy(SimulatedDomain domain, int seat, String id) {
+    ShardMap.Shard shard = domain.leader().shards().map().holding(ShardKey.of(id, domain.name()));
+    return domain.nodes().get(shard.nodes().get(seat)).domainOf(id);
   }
 
   private boolean mustKeep(SimulatedDomain domain, Kept file) {
@@ -108,9 +127,7 @@ public final class FileCheck {
   private static CompletableFuture<Optional<ByteString>> download(
       SimulatedDomain domain, int seat, String reader, Kept file) {
     String id = file.history().id();
-    ShardMap.Shard shard = domain.leader().shards().map().holding(ShardKey.of(id, domain.name()));
-    var access =
-        new FileAccess(domain.nodes().get(shard.nodes().get(seat)).domainOf(id), reader, id);
+    var access = new FileAccess(copy(domain, seat, id), reader, id);
     return access
         .find(file.digest(), PATIENCE_NANOS)
         .thenCompose(row -> read(access, row, ByteString.EMPTY))
