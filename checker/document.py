@@ -6,6 +6,9 @@ from checker.delta import Delta, Writer, domain_of, is_server
 from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
 from checker.wire import Json, encode
 
+_RAISE: list[Json] = [{"set_attribute": {"key": "rules-wanted"}},
+                      {"set_attribute": {"key": "rules", "value": "2"}}]
+
 
 class RefusedError(Exception):
     """A host must refuse this delta. The message is the refusal code."""
@@ -23,6 +26,7 @@ class Reading(NamedTuple):
 class Document:
     def __init__(self, host: str) -> None:
         self.version = 0
+        self.level = 1
         self.participants: dict[str, str] = {}
         self._host = host
         self._absent: set[str] = set()
@@ -61,7 +65,9 @@ class Document:
         for key in self._messages.keys() - self._encoded.keys():
             message = self._messages[key] | {"runs": self._texts[key].runs()}
             self._encoded[key] = encode("Content", {"messages": [message]})
-        return encode("Content", head) + b"".join(self._encoded[key] for key in self._messages)
+        messages = b"".join(self._encoded[key] for key in self._messages)
+        tail = {"level": self.level} if self.level > 1 else {}
+        return encode("Content", head) + messages + encode("Content", tail)
 
     def reading(self) -> Reading:
         for key in self._texts.keys() - self._read.keys():
@@ -79,11 +85,23 @@ class Document:
     def _state(self, server: str, ops: list[Json]) -> list[Json]:
         if self.version == 0 or server not in {self._host, *map(domain_of, self.participants)}:
             raise RefusedError("not_participant")
+        if server == self._host and self.level == 1 and ops == _RAISE:
+            self.level = 2
+            self._attributes = merged(self._attributes, [op["set_attribute"] for op in ops])
+        else:
+            self._set_standings(server, ops)
+        self._written.add(server)
+        self.version += 1
+        return ops
+
+    def _set_standings(self, server: str, ops: list[Json]) -> None:
         for op in ops:
             if "set_standing" not in op:
                 raise RefusedError("forbidden")
             address, standing = op["set_standing"]["address"], op["set_standing"]["standing"]
-            if standing == "UNDELIVERED":
+            if standing == "OUTDATED" and self.level == 1:
+                allowed = False
+            elif standing in ("UNDELIVERED", "OUTDATED"):
                 allowed = server == self._host and domain_of(address) not in self._written
             else:
                 allowed = server == domain_of(address)
@@ -93,9 +111,6 @@ class Document:
                 self._absent.discard(address)
             elif address in self.participants:
                 self._absent.add(address)
-        self._written.add(server)
-        self.version += 1
-        return ops
 
     def _is_present(self, role: str) -> bool:
         people = self.participants.items()

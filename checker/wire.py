@@ -6,8 +6,9 @@ Json = dict[str, Any]
 
 _ENUMS = {
     "role": ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER"),
-    "standing": ("STANDING_UNSPECIFIED", "PRESENT", "UNKNOWN", "DISABLED", "UNDELIVERED"),
-    "cause": ("CAUSE_UNSPECIFIED", "NOT_FOUND", "REMOVED", "DIVERGED", "TOO_MANY"),
+    "standing": ("STANDING_UNSPECIFIED", "PRESENT", "UNKNOWN", "DISABLED", "UNDELIVERED",
+                 "OUTDATED"),
+    "cause": ("CAUSE_UNSPECIFIED", "NOT_FOUND", "REMOVED", "DIVERGED", "TOO_MANY", "OUTDATED"),
     "state": ("LIVE", "CATCHING_UP", "HOST_UNREACHABLE", "STOPPED"),
     "farewell": ("UNAVAILABLE", "UNAUTHORIZED", "BAD_REQUEST", "TOO_SLOW"),
 }
@@ -28,7 +29,7 @@ _FIELDS = {
     "Format": "count:int attributes:*Attribute",
     "Attribute": "key:text value:text",
     "Participant": "address:text role:role",
-    "Content": "participants:*Participant attributes:*Attribute messages:*Message",
+    "Content": "participants:*Participant attributes:*Attribute messages:*Message level:int",
     "Message": "id:int parent:int author:text time_ms:int deleted:int runs:*Run",
     "Run": "deleted:int text:text attributes:*Attribute",
     "Unseen": "message:int counts:ints",
@@ -39,7 +40,7 @@ _FIELDS = {
     "Cursor": "author:text writer:int version:int number:int message:int anchor:int head:int "
     "gone:int read:int lasting:int",
     "Standby": "token:text node:int",
-    "Hello": "protocol:int token:text",
+    "Hello": "protocol:int token:text inbox_news:int level:int",
     "Open": "conversation:text version:int hash:bytes create:int writer:int",
     "Submit": "conversation:text delta:bytes",
     "ServerFrame": "messages:*ServerMessage next_ms:int move_to:text standby_at:text nodes:*text",

@@ -30,6 +30,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
 | [Unlike releases in one domain](unlike-releases-in-one-domain.md) | Upgrades now roll: [active-format](active-format.md). |
 | [The active format, and upgrades that roll](active-format.md) | |
+| [Rule levels](rule-levels.md) | |
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [More than three nodes: the map, moves and placing](moving-seats.md) | |
 | [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |

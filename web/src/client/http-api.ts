@@ -129,7 +129,7 @@ export interface TokenInfo extends TokenLimits {
 }
 
 /** Why nobody may be reading under a participant's address. */
-export type Absence = "unknown" | "disabled" | "undelivered" | "unreachable";
+export type Absence = "unknown" | "disabled" | "undelivered" | "outdated" | "unreachable";
 
 export interface ParticipantList {
   /** Whether no owner is present, so that someone else may become one. */

@@ -38,6 +38,7 @@ export function describeAbsence(address: string, absence: Absence): string {
     unknown: "No such account",
     disabled: "Account disabled",
     undelivered: `Not delivered to ${domainOf(address)}`,
+    outdated: `${domainOf(address)} needs to upgrade Lattice`,
     unreachable: `${domainOf(address)} is unreachable`,
   }[absence];
 }

@@ -16,6 +16,7 @@ import { useChanges, useLive } from "./use-changes";
 
 const ABSENCES: Partial<Record<Access, string>> = {
   loading: "Opening…",
+  outdated: "This conversation needs a newer version of this page. Reload it.",
   notFound:
     "This conversation does not exist, or you are not in it. If someone adds you, it opens here.",
   tooMany: "Too many conversations are open. Reload the page.",

@@ -73,7 +73,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   const onlyInTab = statusOf(session).place === "tab";
   useParticipantList(session, conversation);
   const missed = [...absencesIn(conversation)].filter(
-    ([, why]) => why === "unknown" || why === "undelivered",
+    ([, why]) => why === "unknown" || why === "undelivered" || why === "outdated",
   );
   const hostName = hostOf(conversation.id);
   const refused = session.refused.all.value.filter((kept) => kept.conversation === conversation.id);
@@ -149,6 +149,11 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           <button class="button" onClick={() => conversation.reopen()}>
             Open again
           </button>
+        </Notice>
+      )}
+      {access === "outdated" && conversation.document && (
+        <Notice title="This conversation needs a newer version of this page." kind="danger">
+          Reload it to see later changes.
         </Notice>
       )}
       {waiting && (

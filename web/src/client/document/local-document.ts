@@ -6,6 +6,9 @@ import type { Item } from "./item-list";
 import { Message } from "./message";
 import type { Change, Op, Role, Run } from "./ops";
 
+/** The highest rule level that this client knows. */
+export const NEWEST_LEVEL = 2;
+
 /** An op that was applied here, with the items that it marked. */
 export interface LocalOp {
   readonly op: Op;
@@ -59,6 +62,11 @@ export class LocalDocument {
     return this.settings.attributes;
   }
 
+  /** The rule level under which the host judges the next delta. */
+  get level(): number {
+    return this.savedSettings.level;
+  }
+
   /** In the host's order. Unsaved ones come last, where the host will put them. */
   get messages(): Message[] {
     return [...this.savedMessages, ...this.unsavedMessages];
@@ -96,6 +104,9 @@ export class LocalDocument {
       } else {
         if (op.kind === "setAttribute" && this.awaitsAttribute(op.key))
           this.overruled.set(op.key, op);
+        // The attribute alone proves nothing, since any editor can set it.
+        if (op.kind === "setAttribute" && op.key === "rules" && author.startsWith("_server@"))
+          this.savedSettings.level++;
         this.savedSettings.apply(op);
         this.settingsChanged();
       }
@@ -151,6 +162,7 @@ export class LocalDocument {
       participants.set(address, decodeRole(role));
     }
     for (const { key, value } of content.attributes) attributes.set(key, value);
+    this.savedSettings.level = content.level || 1;
     this.settingsChanged();
 
     const counts = new Map(unseen.map(({ message, counts }) => [message, counts]));
@@ -220,7 +232,11 @@ export class LocalDocument {
       runs: runs.map((run) => ({ ...run, attributes: encodeAttributes(run.attributes) })),
     }));
     const attributes = encodeAttributes(this.attributes);
-    return toBinary(ContentSchema, create(ContentSchema, { participants, attributes, messages }));
+    const level = this.level > 1 ? this.level : 0;
+    return toBinary(
+      ContentSchema,
+      create(ContentSchema, { participants, attributes, messages, level }),
+    );
   }
 
   // The rest is for Edits, which makes the ops that go with these changes.
@@ -289,8 +305,10 @@ export class LocalDocument {
 class Settings {
   readonly participants: Map<string, Role>;
   readonly attributes: Map<string, string>;
+  level: number;
 
   constructor(from?: Settings) {
+    this.level = from?.level ?? 1;
     this.participants = new Map(from?.participants);
     this.attributes = new Map(from?.attributes);
   }

@@ -1,4 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { NEWEST_LEVEL } from "../document/local-document";
 import * as wire from "../generated/lattice/client_pb";
 import { Patience, SMALL_FRAME_BYTES } from "./patience";
 import { Watchdog } from "./watchdog";
@@ -232,7 +233,10 @@ export class Connection {
     this.patience.opened();
     if (this.patience.factor > 1) this.awaitFrame();
     const { token, inboxNews } = this.endpoint;
-    this.send({ case: "hello", value: { protocol: PROTOCOL, token, inboxNews } });
+    this.send({
+      case: "hello",
+      value: { protocol: PROTOCOL, token, inboxNews, level: NEWEST_LEVEL },
+    });
     this.listener.opened();
   }
 

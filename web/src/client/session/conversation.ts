@@ -23,7 +23,8 @@ import { firstHead, type Head, isCreation, type Submission, Writer } from "./wri
  * - notFound, removed, tooMany: the server sends no more, until `reopen`.
  * - released: the program has given it up.
  */
-export type Access = "loading" | "open" | "notFound" | "removed" | "tooMany" | "released";
+export type Access =
+  "loading" | "open" | "notFound" | "removed" | "tooMany" | "outdated" | "released";
 
 export type HostStatus =
   | { readonly state: "live" | "unreachable" }
@@ -407,6 +408,7 @@ export class Conversation {
     }
     this.stop();
     if (cause === wire.Closed_Cause.TOO_MANY) this.access = "tooMany";
+    else if (cause === wire.Closed_Cause.OUTDATED) this.access = "outdated";
     else
       this.access = cause === wire.Closed_Cause.REMOVED || this.document ? "removed" : "notFound";
     this.isRemoved = this.access === "removed";

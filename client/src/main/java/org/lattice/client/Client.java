@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Role;
@@ -327,6 +328,7 @@ public final class Client {
         Hello.newBuilder()
             .setProtocol(Protocols.CLIENT)
             .setToken(credentials.token())
+            .setLevel(Levels.NEWEST)
             .setInboxNews(takesNews)
             .build();
     send(ClientMessage.newBuilder().setHello(hello));

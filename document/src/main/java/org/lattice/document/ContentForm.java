@@ -36,9 +36,11 @@ final class ContentForm {
         .forEach((address, role) -> settings.addParticipants(Ops.encode(address, role)));
     DocumentProto.Content start =
         settings.addAllAttributes(Ops.encode(document.ownAttributes())).build();
+    DocumentProto.Content end =
+        DocumentProto.Content.newBuilder().setLevel(Levels.toField(document.level())).build();
     List<Message> messages = document.inOrder();
     ByteString[] runs = new ByteString[messages.size()];
-    int bytes = start.getSerializedSize();
+    int bytes = start.getSerializedSize() + end.getSerializedSize();
     for (int i = 0; i < runs.length; i++) {
       runs[i] = messages.get(i).items.encodedRuns();
       int size = size(messages.get(i).info, runs[i]);
@@ -51,6 +53,7 @@ final class ContentForm {
       for (int i = 0; i < runs.length; i++) {
         writeMessage(out, messages.get(i).info, runs[i]);
       }
+      end.writeTo(out);
     } catch (IOException e) {
       throw new UncheckedIOException("a document's size was miscounted", e);
     }

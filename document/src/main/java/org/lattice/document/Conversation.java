@@ -42,6 +42,7 @@ public final class Conversation extends Document implements Roster {
   final Participants participants = new Participants();
   final Writers writers = new Writers();
   Attributes attributes = Attributes.NONE;
+  int level = Levels.FIRST;
   Totals totals = Totals.ZERO;
   final Footprint footprint = new Footprint();
 
@@ -387,6 +388,11 @@ public final class Conversation extends Document implements Roster {
   @Override
   Attributes ownAttributes() {
     return attributes;
+  }
+
+  @Override
+  public int level() {
+    return level;
   }
 
   /** Kept until the next change. */

@@ -36,6 +36,9 @@ public abstract sealed class Document
 
   abstract Attributes ownAttributes();
 
+  /** The {@linkplain Levels rule level} under which the next delta is judged. */
+  public abstract int level();
+
   public final int messageCount() {
     return inOrder.size();
   }

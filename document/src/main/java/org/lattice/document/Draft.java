@@ -238,6 +238,9 @@ final class Draft {
     if (roles != null) {
       roles.commit();
     }
+    if (Levels.isRaise(delta)) {
+      conversation.level++;
+    }
     conversation.attributes = attributes;
     conversation.totals = totals;
     conversation.writers.advance(writer, delta, stamp);

@@ -18,6 +18,7 @@ public final class FrozenConversation {
   private final Map<String, Role> participants;
   private final Map<String, Standing> absent;
   private final Attributes attributes;
+  private final int level;
   final List<Message.Frozen> messages;
 
   FrozenConversation(Conversation original) {
@@ -28,6 +29,7 @@ public final class FrozenConversation {
     participants = ImmutableMap.copyOf(original.participants());
     absent = ImmutableMap.copyOf(original.absent());
     attributes = original.attributes;
+    level = original.level;
     messages = original.inOrder().stream().map(Message::freeze).toList();
   }
 
@@ -60,7 +62,7 @@ public final class FrozenConversation {
 
   /** Each call indexes the messages anew, so make it on the thread that reads. */
   public Document document() {
-    Document document = new Reading(participants, attributes);
+    Document document = new Reading(participants, attributes, level);
     messages.forEach(message -> document.place(document.messageCount(), message.thaw()));
     return document;
   }
@@ -68,10 +70,17 @@ public final class FrozenConversation {
   static final class Reading extends Document {
     private final Map<String, Role> participants;
     private final Attributes attributes;
+    private final int level;
 
-    private Reading(Map<String, Role> participants, Attributes attributes) {
+    private Reading(Map<String, Role> participants, Attributes attributes, int level) {
       this.participants = participants;
       this.attributes = attributes;
+      this.level = level;
+    }
+
+    @Override
+    public int level() {
+      return level;
     }
 
     @Override

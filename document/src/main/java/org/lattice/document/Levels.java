@@ -1,8 +1,14 @@
 package org.lattice.document;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
+
 /**
  * Rule levels. Followers repeat their host's checks, so a conversation can move to new rules only
  * once its members' releases know them. The rules of a released level never change.
+ *
+ * <p>{@link Document#level} says which rules hold. It only rises: an editor makes a {@link
+ * LevelWish}, and the host follows that with a <i>raise</i>, in the name of its server.
  */
 public final class Levels {
   /** That of every conversation at first, and of releases up to 0.5.0. */
@@ -14,7 +20,50 @@ public final class Levels {
   /** The highest that this release can follow. */
   public static final int NEWEST = SECOND;
 
+  /** The attribute that a raise sets. */
+  public static final String RULES = "rules";
+
   private Levels() {}
+
+  /** The host's delta that takes a conversation to its next level. */
+  public static Delta raise(Conversation conversation) {
+    String id = conversation.id();
+    int level = conversation.level() + 1;
+    WriterId writer = new WriterId(Names.serverOf(Names.hostOf(id)), level);
+    return Delta.of(writer, 1, 0, Conversation.firstHash(id), ByteString.EMPTY, raiseOps(level));
+  }
+
+  /** Release 0.5.0 can read these, and refuses them. So they stop only their own conversation. */
+  static List<Op> raiseOps(int level) {
+    return List.of(
+        new Op.SetAttribute(LevelWish.KEY, ""),
+        new Op.SetAttribute(RULES, Integer.toString(level)));
+  }
+
+  /** Whether a version is a raise, if it is valid. The attribute alone proves nothing. */
+  public static boolean isRaise(String author, List<Op> ops) {
+    return !ops.isEmpty()
+        && ops.getLast() instanceof Op.SetAttribute set
+        && set.key().equals(RULES)
+        && Names.isServer(author);
+  }
+
+  public static boolean isRaise(Delta delta) {
+    return isRaise(delta.writer().author(), delta.ops());
+  }
+
+  /**
+   * The lowest level whose releases can parse these. An older one drops a whole packet that has
+   * them, and stops at a log entry that has.
+   */
+  public static int toRead(List<Op> ops) {
+    for (int i = 0; i < ops.size(); i++) {
+      if (ops.get(i) instanceof Op.SetStanding set && set.standing() == Standing.OUTDATED) {
+        return SECOND;
+      }
+    }
+    return FIRST;
+  }
 
   /** On the wire and in rows, the first level is left out. */
   public static int toField(int level) {

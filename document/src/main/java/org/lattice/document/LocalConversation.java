@@ -41,6 +41,7 @@ public final class LocalConversation extends Document {
   private final Deque<Op> unsaved = new ArrayDeque<>(0);
   private Attributes savedAttributes = Attributes.NONE;
   private int savedMessages;
+  private int level = Levels.FIRST;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the reads.
   private int prefetched;
@@ -70,6 +71,7 @@ public final class LocalConversation extends Document {
       while (in.has(DocumentProto.Content.MESSAGES_FIELD_NUMBER)) {
         local.loadMessage(in);
       }
+      local.level = Levels.ofField((int) in.integer(DocumentProto.Content.LEVEL_FIELD_NUMBER));
       in.leave(in.limit());
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new MalformedException("content", e);
@@ -224,6 +226,9 @@ public final class LocalConversation extends Document {
         save(op, author, timeMillis);
       }
     }
+    if (Levels.isRaise(author, ops)) {
+      level++;
+    }
   }
 
   /**
@@ -263,6 +268,7 @@ public final class LocalConversation extends Document {
     }
     remote = remoteStamp(remote.view().base() + opCount);
     loadSettings(in);
+    level = Levels.ofField(in.getLevel());
     Map<Long, DocumentProto.Unseen> byMessage =
         Maps.uniqueIndex(unseen, DocumentProto.Unseen::getMessage);
     for (int i = 0; i < in.getMessagesCount(); i++) {
@@ -400,6 +406,11 @@ public final class LocalConversation extends Document {
       }
     }
     return savedRoles.get(address);
+  }
+
+  @Override
+  public int level() {
+    return level;
   }
 
   @Override

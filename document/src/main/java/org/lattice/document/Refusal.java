@@ -14,6 +14,9 @@ public final class Refusal extends Exception {
   /** The delta would change the role of someone who is no longer a participant. */
   public static final String REMOVED = "removed";
 
+  /** The delta wants a rule level that some domain cannot follow. */
+  public static final String OUTDATED = "outdated";
+
   /** The author's role does not allow an operation. */
   public static final String FORBIDDEN = "forbidden";
 

@@ -24,7 +24,11 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  private static final int FORMAT = 5;
+  /** The rule level follows its number. */
+  private static final int FORMAT = 6;
+
+  /** That of the first rule level, which release 0.5.0 must be able to read. */
+  private static final int FORMAT_WITHOUT_LEVEL = 5;
 
   /** It is read the same way, and only repeats each writer's author in full. */
   private static final int OLDEST_FORMAT = 4;
@@ -39,7 +43,12 @@ final class SavedForm {
   static ByteString header(Conversation conversation) {
     return bytesOf(
         out -> {
-          out.writeUInt32NoTag(FORMAT);
+          if (conversation.level == Levels.FIRST) {
+            out.writeUInt32NoTag(FORMAT_WITHOUT_LEVEL);
+          } else {
+            out.writeUInt32NoTag(FORMAT);
+            out.writeUInt32NoTag(conversation.level);
+          }
           out.writeStringNoTag(conversation.id());
           out.writeUInt64NoTag(conversation.version());
           out.writeBytesNoTag(conversation.hash());
@@ -107,11 +116,13 @@ final class SavedForm {
       checkArgument(
           checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
           "a saved conversation is damaged");
+      int level = format == FORMAT ? in.readUInt32() : Levels.FIRST;
       Conversation conversation =
           new Conversation(
               in.readString(),
               new Conversation.Head(
                   in.readUInt32(), ByteString.copyFrom(in.readByteArray()), in.readUInt64()));
+      conversation.level = level;
       conversation.attributes = new AttributeTable().read(in);
       readParticipants(in, conversation.participants);
       readAbsent(in, conversation.participants);

@@ -9,5 +9,7 @@ public enum Standing {
   /** Its domain has disabled the account. */
   DISABLED,
   /** The host does not federate with its domain. */
-  UNDELIVERED
+  UNDELIVERED,
+  /** Its domain cannot follow the conversation's rule level. */
+  OUTDATED
 }

@@ -3,9 +3,10 @@ package org.lattice.document;
 import java.util.Set;
 
 /**
- * The rules for a delta whose author is a server. It may only set standings: those of its own
- * domain's participants, and, as the host, {@link Standing#UNDELIVERED} for a domain that has never
- * written here. So no host can depose an owner whose domain has taken part.
+ * The rules for a delta whose author is a server. It may set the standings of its own domain's
+ * participants. The host may also raise the {@linkplain Levels level}, and state {@link
+ * Standing#UNDELIVERED} or {@link Standing#OUTDATED} of a domain that has never written here. So no
+ * host can depose an owner whose domain has taken part.
  */
 final class Statement {
   private Statement() {}
@@ -20,6 +21,12 @@ final class Statement {
 
   static void check(Conversation conversation, Delta delta) throws Refusal {
     String server = Names.domainOf(delta.writer().author());
+    boolean isHost = server.equals(Names.hostOf(conversation.id()));
+    if (isHost
+        && conversation.level() < Levels.NEWEST
+        && delta.ops().equals(Levels.raiseOps(conversation.level() + 1))) {
+      return;
+    }
     Set<String> written = conversation.authorDomains();
     for (Op op : delta.ops()) {
       if (!(op instanceof Op.SetStanding set)) {
@@ -27,9 +34,12 @@ final class Statement {
       }
       String domain = Names.domainOf(set.address());
       boolean allowed =
-          set.standing() == Standing.UNDELIVERED
-              ? server.equals(Names.hostOf(conversation.id())) && !written.contains(domain)
-              : server.equals(domain);
+          switch (set.standing()) {
+            case PRESENT, UNKNOWN, DISABLED -> server.equals(domain);
+            case UNDELIVERED -> isHost && !written.contains(domain);
+            case OUTDATED ->
+                isHost && !written.contains(domain) && conversation.level() >= Levels.SECOND;
+          };
       if (!allowed) {
         throw new Refusal(Refusal.FORBIDDEN, server + " may not state that of " + set.address());
       }

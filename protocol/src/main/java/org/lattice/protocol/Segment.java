@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
+import org.lattice.document.Levels;
 import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
@@ -203,7 +204,14 @@ public final class Segment {
     return version <= after() ? versions() : versions().subList(offset(version), size());
   }
 
-  /** Whether its last entry removes someone, so that no later segment may be joined to it. */
+  /** Whether its last entry raises the rule level. No other can. */
+  public boolean endsAtRaise() {
+    return !outline.messagesOnly() && Levels.isRaise(versions().getLast().entry().delta());
+  }
+
+  /**
+   * Whether its last entry is a removal or a raise, so that no later segment may be joined to it.
+   */
   public boolean endsAtRemoval() {
     return !outline.messagesOnly() && versions().getLast().endsSegment();
   }

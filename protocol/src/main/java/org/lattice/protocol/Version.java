@@ -3,6 +3,7 @@ package org.lattice.protocol;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Entry;
+import org.lattice.document.Levels;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -18,13 +19,16 @@ public record Version(long number, Entry entry, ByteString hash, @Nullable Proof
     return entry.delta().writer();
   }
 
-  /** A domain may read only up to a removal, so a segment must end, and be signed, at each one. */
+  /**
+   * A domain may read only up to its removal, or to a raise that it cannot follow. So a segment
+   * must end, and be signed, at each one.
+   */
   public boolean endsSegment() {
     for (Op op : entry.ops()) {
       if (op instanceof Op.RemoveParticipant) {
         return true;
       }
     }
-    return false;
+    return Levels.isRaise(entry.delta());
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.gateway.ClientInput;
 import org.lattice.domain.gateway.ClientLink;
 import org.lattice.platform.Loop;
@@ -46,7 +47,11 @@ public final class LocalConnection implements ClientLink {
     input = door.apply(this);
     tell(
         ClientMessage.newBuilder()
-            .setHello(Hello.newBuilder().setProtocol(Protocols.CLIENT).setToken(token)));
+            .setHello(
+                Hello.newBuilder()
+                    .setProtocol(Protocols.CLIENT)
+                    .setToken(token)
+                    .setLevel(Levels.NEWEST)));
   }
 
   void tell(ClientMessage.Builder message) {

@@ -32,6 +32,8 @@ public final class People {
     DISABLED,
     /** The host, or for an address by itself this server, does not federate with its domain. */
     UNDELIVERED,
+    /** Its domain cannot follow the conversation's rules until it upgrades. */
+    OUTDATED,
     /** Its domain has not written in the conversation, and does not answer this server now. */
     UNREACHABLE,
     /** Only its own domain can tell, once it is invited. */
@@ -43,6 +45,7 @@ public final class People {
         case UNKNOWN -> UNKNOWN;
         case DISABLED -> DISABLED;
         case UNDELIVERED -> UNDELIVERED;
+        case OUTDATED -> OUTDATED;
       };
     }
   }

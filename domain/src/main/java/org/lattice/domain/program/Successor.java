@@ -26,6 +26,8 @@ import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.HistoryChoice;
+import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
@@ -307,6 +309,11 @@ public final class Successor {
     Document document = origin.document();
     Map<String, String> attributes = new TreeMap<>(document.attributes());
     attributes.remove(PrivateReplies.PARENT);
+    // It begins at the first level, and a wish that someone left there could have it refused.
+    attributes.remove(LevelWish.KEY);
+    if (document.level() > Levels.FIRST) {
+      attributes.remove(Levels.RULES);
+    }
     String hash = HexFormat.of().formatHex(origin.hash().toByteArray());
     attributes.put(ORIGIN, origin.id() + "#" + origin.version() + "#" + hash);
     if (wish.title() != null) {

@@ -156,6 +156,8 @@ final class Admission {
     boolean admitted = creating || (access.admits(copy, document, address) && hasStayed(viewer));
     if (!admitted && !viewer.resumed) {
       turnAway(viewer, document.version());
+    } else if (!viewer.session.knowsRulesOf(document)) {
+      viewer.close(Closed.Cause.OUTDATED);
     } else if (document.version() < viewer.open.getVersion()) {
       awaitVersion(viewer);
     } else if (awaitsRest(viewer, document)) {

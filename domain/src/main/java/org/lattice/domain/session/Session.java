@@ -94,6 +94,11 @@ final class Session {
     return join.tokenKey();
   }
 
+  /** Whether its client knows the rules that the document is under. */
+  boolean knowsRulesOf(Conversation document) {
+    return join.level() >= document.level();
+  }
+
   boolean isProgram() {
     return join.program();
   }

@@ -6,16 +6,19 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.LevelWish;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.current.HostQuestion;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -436,6 +439,9 @@ final class SubmittedRun {
       if (quotas.strangers.limits(delta, session.tokenKey()) && !mayInvite(delta, document)) {
         break;
       }
+      if (!mayWish(delta, document)) {
+        break;
+      }
       send(delta, document);
       bytes += delta.bytes().size();
     }
@@ -456,6 +462,23 @@ final class SubmittedRun {
     return false;
   }
 
+  /** A host refuses a wish that it cannot grant, unless it does not know of rule levels yet. */
+  private boolean mayWish(Delta delta, Conversation document) {
+    LevelWish wish = LevelWish.in(delta);
+    if (wish == null || wish.level() <= document.level()) {
+      return true;
+    }
+    String deaf = DomainLevels.deafToWishes(parts.ledger(), copy);
+    if (deaf != null
+        && delta.number() == document.lastNumber(writer) + 1
+        // The history that a restore has yet to get back may hold this very wish.
+        && (!parts.ledger().cache().restores().any() || holdsAllOfHost())) {
+      var refusal = wish.refusalFor(List.of(deaf));
+      deny(delta.number(), seenVersion(document), refusal.code(), refusal.getMessage());
+    }
+    return deaf == null;
+  }
+
   private void send(Delta delta, Conversation document) {
     Command.Builder command =
         Command.newBuilder().setConversation(copy.id()).setToken(session.tokenKey());
@@ -465,9 +488,11 @@ final class SubmittedRun {
       command.setHold(
           Hold.newBuilder()
               .setDelta(delta.bytes())
-              // Another node may refuse an invitation, unless the log has it first.
+              // Another node may refuse an invitation or a wish, unless the log has it first.
               .setCommitFirst(
-                  session.isProgram() || quotas.strangers.limits(delta, session.tokenKey()))
+                  session.isProgram()
+                      || LevelWish.in(delta) != null
+                      || quotas.strangers.limits(delta, session.tokenKey()))
               .setSeenVersion(seenVersion(document))
               .setSeenNumber(document.lastNumber(writer))
               .setTimeMs(parts.loop().wallMillis()));

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
@@ -460,7 +461,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     }
   }
 
-  /** Only the last of the versions may remove anyone. */
+  /** Only the last of the versions may remove anyone, or raise the rule level. */
   private void publish(List<Version> versions, Conversation document) {
     if (versions.getFirst().number() == 1) {
       // A creator is let in before the conversation exists, and someone else may have been quicker.
@@ -475,6 +476,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       }
     }
     Tracing.mark(parts.loop().meters().trace(), Probe.SHOWN, versions);
+    if (Levels.isRaise(versions.getLast().entry().delta())) {
+      dismissOutdated(document);
+    }
     if (!live.isEmpty()) {
       ByteString frame = Messages.encodeUpdate(copy.id(), versions);
       live.send(new ToGateway.Update(copy.id(), frame, shown, shownHash, areLocal(versions)));
@@ -483,6 +487,16 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     for (Op op : versions.getLast().entry().ops()) {
       if (op instanceof Op.RemoveParticipant removal) {
         dismiss(removal.address(), document);
+      }
+    }
+  }
+
+  /** Those who are still waiting are judged when they are admitted. */
+  private void dismissOutdated(Conversation document) {
+    for (Viewer viewer : List.copyOf(viewers)) {
+      boolean isShown = viewer.state == Viewer.State.LIVE || viewer.state == Viewer.State.RESUMING;
+      if (isShown && !viewer.session.knowsRulesOf(document)) {
+        viewer.close(Closed.Cause.OUTDATED);
       }
     }
   }

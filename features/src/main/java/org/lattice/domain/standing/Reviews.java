@@ -22,6 +22,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.inbox.Dismissals;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.HandBacks;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
@@ -333,12 +334,19 @@ final class Reviews implements Standings.Table {
       actual = ledger.invitations().standing(address, copy.id());
     } else if (!ledger.trusts(domain) && !written.contains(domain)) {
       actual = Standing.UNDELIVERED;
+    } else if (isOutdated(copy, domain) && !written.contains(domain)) {
+      actual = Standing.OUTDATED;
     }
     // Each statement moves its conversation to the top of inboxes, so offboarding makes few.
     boolean needless =
         table == Keys.LATE_REVIEW && actual == Standing.DISABLED && role != Role.OWNER;
     boolean locked = domain.equals(ledger.domain()) && ledger.invitations().isLocked(address);
     return role == null || actual == stated || needless || locked ? null : actual;
+  }
+
+  private boolean isOutdated(ConversationCopy copy, String domain) {
+    int level = DomainLevels.of(ledger.store(), domain);
+    return level != DomainLevels.UNHEARD && copy.members().outrun(level);
   }
 
   private void submit(ConversationCopy copy, Delta delta) {

@@ -22,6 +22,7 @@ import org.lattice.protocol.proto.FederationProto;
 public final class Standings implements Ledger.Listener {
   private static final double SHARE = 0.1;
   private static final long RETRY_NANOS = SECOND;
+  private static final byte REVIEWS = Keys.REVIEW.of()[0];
 
   private final Loop loop;
   private final BackgroundWork background;
@@ -96,6 +97,8 @@ public final class Standings implements Ledger.Listener {
       if (Sweeps.owns(row)) {
         sweeps.wake();
         lateReviews.wake();
+      } else if (row.hasValue() && row.getKey().byteAt(0) == REVIEWS) {
+        reviews.wake();
       }
     }
   }

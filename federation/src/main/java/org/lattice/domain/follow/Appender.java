@@ -6,9 +6,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Seam;
 import org.lattice.domain.ledger.Timekeeper;
@@ -172,6 +174,7 @@ public class Appender {
       ConversationCopy copy, ReceivedSegment received, boolean verify, boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
+    checkSiblingsCanRead(segment);
     boolean verified = received.verified() || verify;
     if (verified && !received.verified()) {
       term.ledger().signers().signatures().verify(segment);
@@ -188,6 +191,18 @@ public class Appender {
     Appends.proposed(copy, segment);
     unapplied.put(copy.id(), segment);
     return Outcome.LOGGED;
+  }
+
+  /** An honest host sends nothing above the level that this domain has declared. */
+  private void checkSiblingsCanRead(Segment segment) throws BadHistoryException {
+    int own = DomainLevels.own(term.ledger().format());
+    if (own < Levels.NEWEST
+        && segment.entries().stream()
+            .anyMatch(
+                one ->
+                    Math.max(Levels.toRead(one.ops()), Levels.toRead(one.delta().ops())) > own)) {
+      throw new BadHistoryException("version " + segment.end() + " is of a later rule level");
+    }
   }
 
   private Outcome readUpToCut(ConversationCopy copy, ReceivedSegment received, Seam seam)

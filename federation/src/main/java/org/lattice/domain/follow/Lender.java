@@ -117,14 +117,14 @@ public final class Lender {
           return send(corrections == null ? loan : loan.addVouchings(corrections));
         }
         after = next.getFirst();
-        reading = new ReadableEnd(after, link.peer());
+        reading = new ReadableEnd(after, link);
         return true;
       }
       ConversationCopy copy = ledger.cache().glance(after);
       if (!isLendable(copy)) {
         reading = null;
       } else if (readable.isOutdated(copy, histories)) {
-        reading = new ReadableEnd(after, link.peer());
+        reading = new ReadableEnd(after, link);
       } else if (!readable.advance(copy, histories)) {
         reading = null;
         // Only someone who shares a conversation learns how we stand with its host.

@@ -4,27 +4,33 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
 import org.lattice.document.Conversation;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Head;
 
 /**
  * Finds how far another domain may read a followed history: up to the entry that removed its last
- * participant. A removal that the copy lacks comes after all that it holds.
+ * participant, or raised the rule level above its own. A removal that the copy lacks comes after
+ * all that it holds.
  */
 final class ReadableEnd {
   private final String domain;
+  private final int level;
   private final Set<String> participants = new HashSet<>();
   private final Head.Builder end = Head.newBuilder();
   private long version;
+  private int reachedLevel = Levels.FIRST;
   private ByteString hash;
 
-  ReadableEnd(String conversation, String domain) {
-    this.domain = domain;
+  ReadableEnd(String conversation, PeerChannel reader) {
+    this.domain = reader.peer();
+    this.level = reader.level();
     this.hash = Conversation.firstHash(conversation);
     end.setConversation(conversation);
   }
@@ -41,7 +47,7 @@ final class ReadableEnd {
 
   /** Reads one more segment. Returns false if there is none. */
   boolean advance(ConversationCopy copy, Histories histories) {
-    if (version == copy.version()) {
+    if (version == copy.version() || reachedLevel > level) {
       return false;
     }
     Segment segment = histories.after(copy, version);
@@ -58,6 +64,7 @@ final class ReadableEnd {
         end.setVersion(next.number()).setHash(next.hash());
       }
     }
+    reachedLevel += segment.endsAtRaise() ? 1 : 0;
     version = segment.end();
     hash = segment.endHash();
     return true;

@@ -8,6 +8,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.proto.FederationProto.Head;
 
 /**
@@ -20,7 +21,7 @@ final class ChangeListing {
 
   private final Ledger ledger;
   private final Stretches stretches;
-  private final String peer;
+  private final PeerChannel link;
   private long index;
 
   /** What is left of the stretch that ends at {@link #index}. A burst may fill many pages. */
@@ -31,10 +32,10 @@ final class ChangeListing {
   private boolean done;
   private boolean read;
 
-  ChangeListing(Ledger ledger, Stretches stretches, String peer, long afterIndex) {
+  ChangeListing(Ledger ledger, Stretches stretches, PeerChannel link, long afterIndex) {
     this.stretches = stretches;
     this.ledger = ledger;
-    this.peer = peer;
+    this.link = link;
     this.index = afterIndex;
   }
 
@@ -85,7 +86,7 @@ final class ChangeListing {
     for (int i = 0; i < MOST_PER_PAGE && !stretch.isEmpty(); i++) {
       String conversation = stretch.removeFirst();
       ConversationCopy copy = ledger.conversation(conversation);
-      long readable = HistoryFeed.readable(copy, peer);
+      long readable = HistoryFeed.readable(copy, link);
       if (readable > 0 && copy.changedIndex() > stretchAfter) {
         heads.add(Head.newBuilder().setConversation(conversation).setVersion(readable).build());
       }
@@ -112,7 +113,7 @@ final class ChangeListing {
         return false;
       }
       if (next.isSorted()) {
-        stretch.addAll(next.of(peer));
+        stretch.addAll(next.of(link.peer()));
         index = next.through();
       }
     }

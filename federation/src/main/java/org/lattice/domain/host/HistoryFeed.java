@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.host.Unsent.Urgency;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.link.PeerChannel;
@@ -134,11 +137,17 @@ final class HistoryFeed {
   }
 
   /** Members read a hosted conversation. A host may read its own back from a follower. */
-  static long readable(ConversationCopy copy, String peer) {
+  static long readable(ConversationCopy copy, PeerChannel link) {
     if (copy.hosted()) {
-      return copy.members().readable(peer, copy.version());
+      return copy.members().readable(link.peer(), link.level(), copy.version());
     }
-    return copy.host().equals(peer) ? copy.version() : 0;
+    return copy.host().equals(link.peer()) ? copy.version() : 0;
+  }
+
+  /** Whether the peer's rule level lets it have a version that its membership does. */
+  boolean canFollow(Members members, long version) {
+    return !members.outrun(link.level())
+        || members.readable(link.peer(), link.level(), version) == version;
   }
 
   Interest interest() {
@@ -198,8 +207,7 @@ final class HistoryFeed {
     long missedSince = link.heardBeforeNanos() - link.roundTripNanos() - COMMIT_NANOS;
     for (Segment segment : recent.since(missedSince)) {
       String id = segment.conversation();
-      if (interest.contains(id)
-          && readable(ledger.conversation(id), link.peer()) >= segment.end()) {
+      if (interest.contains(id) && readable(ledger.conversation(id), link) >= segment.end()) {
         Unsent entry = unsent.computeIfAbsent(id, _ -> new Unsent(id, segment.after()));
         untoldEntries++;
         entry.sent = Math.min(entry.sent, segment.after());
@@ -212,7 +220,7 @@ final class HistoryFeed {
   /** The peer is to be told of every change after this index. It asks again after a stall. */
   void subscribe(long index, long epoch) {
     if (listing == null) {
-      listing = new ChangeListing(ledger, publisher.stretches, link.peer(), index);
+      listing = new ChangeListing(ledger, publisher.stretches, link, index);
     } else if (link.grants(1)) {
       listing.reopenAt(index);
     } else {
@@ -373,7 +381,7 @@ final class HistoryFeed {
     Segment segment = recent.recentAfter(entry.conversation, entry.sent);
     if (segment == null
         || (segment.entryBytes() > LIVE_SEGMENT_BYTES && !isTyped(entry))
-        || segment.end() > readable(copy, link.peer())) {
+        || segment.end() > readable(copy, link)) {
       move(entry, Urgency.URGENT, false);
       return 0;
     }
@@ -426,11 +434,11 @@ final class HistoryFeed {
 
   /** Of the first in the queue. If it must be read, so are the next few. */
   private boolean isAtHand(SequencedSet<Unsent> queue) {
-    if (queue.getFirst().isAtHand(ledger, link.peer(), this::resumeQueues)) {
+    if (queue.getFirst().isAtHand(ledger, link, this::resumeQueues)) {
       return true;
     }
     for (Unsent next : Iterables.limit(Iterables.skip(queue, 1), READ_TOGETHER)) {
-      var _ = next.isAtHand(ledger, link.peer(), this::resumeQueues);
+      var _ = next.isAtHand(ledger, link, this::resumeQueues);
     }
     return false;
   }
@@ -453,7 +461,7 @@ final class HistoryFeed {
 
   private int addNext(Unsent entry, Packet.Builder packet) {
     ConversationCopy copy = ledger.conversation(entry.conversation);
-    long readable = readable(copy, link.peer());
+    long readable = readable(copy, link);
     int bytes = 0;
     if (entry.sent < readable) {
       // Segments end at removals, so this one holds nothing past what the peer may read.
@@ -466,7 +474,7 @@ final class HistoryFeed {
         link.out().addHeadsBuilder().setConversation(copy.id()).setVersion(readable);
         link.flush();
       }
-      entry.sent = block.end();
+      entry.sent = isPastItsHost(copy, block) ? readable : block.end();
     }
     if (!finishIfSent(entry, copy, packet)) {
       promised.add(entry);
@@ -476,8 +484,18 @@ final class HistoryFeed {
     return bytes;
   }
 
+  /**
+   * A host that has gone back to an older release can read nothing after its own raise. It is still
+   * told the head, so its recovery waits for the upgrade.
+   */
+  private boolean isPastItsHost(ConversationCopy copy, Histories.Block block) {
+    return !copy.hosted()
+        && link.level() == Levels.FIRST
+        && Stored.segment(block.bytes()).endsAtRaise();
+  }
+
   private boolean finishIfSent(Unsent entry, ConversationCopy copy, Packet.Builder packet) {
-    long readable = readable(copy, link.peer());
+    long readable = readable(copy, link);
     if (entry.sent < readable) {
       return false;
     }
@@ -496,9 +514,14 @@ final class HistoryFeed {
   }
 
   private Answer.Builder answer(Want want, ConversationCopy copy, long readable) {
-    Head.Builder head = Head.newBuilder().setConversation(copy.id()).setVersion(readable);
-    if (readable > 0 && want.getWantsHash()) {
-      head.setHash(ledger.histories().hashAt(copy, readable));
+    // A member that stops at a raise must not take the versions after that for lost.
+    long version =
+        readable > 0 && copy.hosted()
+            ? copy.members().readable(link.peer(), copy.version())
+            : readable;
+    Head.Builder head = Head.newBuilder().setConversation(copy.id()).setVersion(version);
+    if (version > 0 && want.getWantsHash()) {
+      head.setHash(ledger.histories().hashAt(copy, version));
     }
     boolean recovering = ledger.isRecovering();
     if (readable == 0 && !recovering) {

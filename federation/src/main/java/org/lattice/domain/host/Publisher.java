@@ -238,7 +238,9 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
       for (Recipient recipient :
           recent.recipients(segment.conversation(), change.members(), ledger.domain())) {
         HistoryFeed feed = recipient.readable >= segment.end() ? feedOf(recipient) : null;
-        if (feed != null && feed.changed(recipient, segment, kind, change.index())) {
+        if (feed != null
+            && feed.canFollow(change.members(), segment.end())
+            && feed.changed(recipient, segment, kind, change.index())) {
           due.add(feed);
         }
       }

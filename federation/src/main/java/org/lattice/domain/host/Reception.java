@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -99,6 +101,10 @@ public final class Reception implements Ledger.Listener {
       }
       ConversationCopy copy = term.ledger().conversation(id);
       Delta delta = deltas.get(i);
+      if (Levels.toRead(delta.ops()) > DomainLevels.own(term.ledger().format())) {
+        link.blame("submitted a delta of a later rule level");
+        continue;
+      }
       // Each refusal is stored for good, so a domain that never took part gets few.
       if (!copy.members().domains().contains(link.peer()) && !link.grants(OUTSIDER_FAVOURS)) {
         link.blame("keeps submitting to conversations in which it has no part");

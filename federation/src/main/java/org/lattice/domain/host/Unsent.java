@@ -6,6 +6,7 @@ import org.lattice.domain.ledger.HistoryCursor;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.proto.FederationProto.Want;
 
 /** A conversation with versions that one peer has not been sent, or a want that is unanswered. */
@@ -56,7 +57,7 @@ final class Unsent {
   }
 
   /** Whether its next step needs no wait for the disk. What nobody asked for has just changed. */
-  boolean isAtHand(Ledger ledger, String peer, Runnable later) {
+  boolean isAtHand(Ledger ledger, PeerChannel link, Runnable later) {
     ReadAhead readAhead = ledger.readAhead();
     if (want == null || !readAhead.isOn()) {
       return true;
@@ -66,6 +67,6 @@ final class Unsent {
     }
     ConversationCopy copy = ledger.conversation(conversation);
     cursor = cursor == null ? new HistoryCursor(readAhead) : cursor;
-    return sent >= HistoryFeed.readable(copy, peer) || cursor.has(copy, sent, later);
+    return sent >= HistoryFeed.readable(copy, link) || cursor.has(copy, sent, later);
   }
 }

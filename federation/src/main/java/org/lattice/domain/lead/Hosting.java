@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.host.Declarations;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
@@ -25,6 +26,7 @@ final class Hosting {
   private final EndedRoles endedRoles;
   private final Reception reception;
   private final Exchange exchange;
+  private final Declarations declarations;
   final PeerChannels links;
 
   /** Takes the packets that ask for files, or bring them. */
@@ -37,6 +39,7 @@ final class Hosting {
     this.ledger = parts.term().ledger();
     this.publisher =
         new Publisher(parts.term().loop(), ledger, links, parts.signing(), parts.publishing());
+    this.declarations = new Declarations(parts.term());
     this.endedRoles = new EndedRoles(parts.term(), parts.time());
     this.reception =
         new Reception(
@@ -56,7 +59,7 @@ final class Hosting {
   }
 
   List<Ledger.Listener> listeners() {
-    return List.of(publisher, reception, endedRoles);
+    return List.of(publisher, reception, endedRoles, declarations);
   }
 
   Publisher publisher() {
@@ -73,6 +76,7 @@ final class Hosting {
 
   /** The parts of a packet that ask something of a host, and its cursors. */
   void receive(PeerChannel link, Packet packet, @Nullable ReceivedSubmission submission) {
+    declarations.heard(link);
     int asked = packet.getSignerRequestsCount();
     if (asked > 0 && link.grants(Math.min(asked, SignerGate.MOST_PER_PACKET))) {
       parts.signerGate().answer(packet.getSignerRequestsList(), link.out());

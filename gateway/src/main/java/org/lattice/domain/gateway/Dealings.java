@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.budget.Starts;
 import org.lattice.domain.passage.HandedBack;
@@ -42,6 +43,9 @@ final class Dealings {
 
   /** The first delta of each writer that no shard has. It is deferred once one could take it. */
   private final Map<Unanswered.Writer, Long> dropped = new LinkedHashMap<>(0);
+
+  /** The highest rule level that the client knows. */
+  int level = Levels.FIRST;
 
   /** Empty before Hello. */
   private ByteString tokenKey = ByteString.EMPTY;
@@ -303,7 +307,8 @@ final class Dealings {
     Part part = new Part(gateway, connection, passage);
     parts.add(part);
     passage.send(
-        new ToShard.Join(part.number, passage.generation(), tokenKey, connection.isProgram()));
+        new ToShard.Join(
+            part.number, passage.generation(), tokenKey, connection.isProgram(), level));
     return part;
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
 import org.lattice.protocol.Protocols;
@@ -206,6 +207,7 @@ final class Input implements ClientInput {
     } else {
       early = new ArrayList<>(0);
       connection.dealings().tidings = hello.getInboxNews() ? new Tidings() : null;
+      connection.dealings().level = Levels.ofField(hello.getLevel());
       connection.signIn(hello.getToken());
     }
   }

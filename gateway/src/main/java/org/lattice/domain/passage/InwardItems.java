@@ -2,6 +2,7 @@ package org.lattice.domain.passage;
 
 import com.google.protobuf.ByteString;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.MalformedException;
 import org.lattice.domain.inbox.NewsMark;
 import org.lattice.domain.ledger.Stored;
@@ -66,7 +67,8 @@ public record InwardItems(Tunnel tunnel) implements Outlet<ToShard> {
               Inward.Join.newBuilder()
                   .setGeneration(join.generation())
                   .setTokenKey(join.tokenKey())
-                  .setProgram(join.program()));
+                  .setProgram(join.program())
+                  .setLevel(Levels.toField(join.level())));
       case ToShard.Leave _ -> out.setLeave(true);
       case ToShard.Check check -> out.setCheck(check.tokenKey());
       case ToShard.Later later ->
@@ -107,7 +109,11 @@ public record InwardItems(Tunnel tunnel) implements Outlet<ToShard> {
       case JOIN -> {
         Inward.Join join = in.getJoin();
         yield new ToShard.Join(
-            session, join.getGeneration(), join.getTokenKey(), join.getProgram());
+            session,
+            join.getGeneration(),
+            join.getTokenKey(),
+            join.getProgram(),
+            Levels.ofField(join.getLevel()));
       }
       case LEAVE -> new ToShard.Leave(session);
       case CHECK -> new ToShard.Check(session, in.getCheck());

@@ -40,8 +40,10 @@ public sealed interface ToShard {
   /**
    * Begins a session, unless that {@linkplain ToGateway.Serving generation} is over. What follows
    * waits until the token has been checked.
+   *
+   * @param level the highest rule level that the client knows
    */
-  record Join(long session, long generation, ByteString tokenKey, boolean program)
+  record Join(long session, long generation, ByteString tokenKey, boolean program, int level)
       implements OfSession {}
 
   record Leave(long session) implements OfSession {}

@@ -16,6 +16,7 @@ import org.lattice.protocol.Replay;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.Version;
+import org.lattice.replication.log.SettledMark;
 
 /**
  * Turns histories into documents. This is the only way to a document, and for a followed history it
@@ -195,7 +196,7 @@ public final class Documents {
         signatures.verify(segment);
       }
       document.limitBulk(cache.budget().shownBulkBytes());
-      replay(copy, document, firstStep(document, segment));
+      replay(copy, document, withinOwnLevel(document, firstStep(document, segment)));
     } catch (NoRoomException e) {
       noteNoRoom(copy, document.version() + 1);
       throw e; // The document is whole, and the next try need not come this far again.
@@ -232,6 +233,19 @@ public final class Documents {
       }
     }
     return segment;
+  }
+
+  /** Until the upgrade is finished, a node stops where a sibling of the release before would. */
+  private Segment withinOwnLevel(Conversation document, Segment segment)
+      throws BadHistoryException {
+    if (!segment.endsAtRaise() || DomainLevels.own(SettledMark.format(store)) > document.level()) {
+      return segment;
+    }
+    if (segment.end() == document.version() + 1) {
+      throw new BadHistoryException(
+          "it has moved to new rules, and goes on once this server's upgrade is finished");
+    }
+    return segment.prefix(segment.end() - 1);
   }
 
   void replay(ConversationCopy copy, Conversation document, Segment segment)

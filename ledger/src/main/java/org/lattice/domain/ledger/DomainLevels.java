@@ -1,9 +1,16 @@
 package org.lattice.domain.ledger;
 
+import com.google.common.primitives.Ints;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Levels;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.platform.Store;
 
 /** The highest {@linkplain Levels rule level} that each domain can follow. */
 public final class DomainLevels {
+  /** Stands for the level of a peer that has not connected since this domain's upgrade. */
+  public static final int UNHEARD = 0;
+
   private static final int FIRST_FORMAT = 6;
 
   private DomainLevels() {}
@@ -11,5 +18,27 @@ public final class DomainLevels {
   /** This domain's. Until its upgrade is finished, any node may still run the release before. */
   public static int own(int format) {
     return format < FIRST_FORMAT ? Levels.FIRST : Levels.SECOND;
+  }
+
+  /** What a peer declared when it last connected. */
+  public static int of(Store store, String peer) {
+    byte[] row = store.get(Keys.LEVEL.of(peer));
+    return row == null ? UNHEARD : Ints.fromByteArray(row);
+  }
+
+  /** To be logged, once this domain is past the first level itself. */
+  public static Row declared(String peer, int level) {
+    return Stored.put(Keys.LEVEL.of(peer), Stored.wrap(Ints.toByteArray(level)));
+  }
+
+  /**
+   * This domain or the host, if it would save a wish without granting or refusing it. Otherwise
+   * null.
+   */
+  public static @Nullable String deafToWishes(Ledger ledger, ConversationCopy copy) {
+    if (own(ledger.format()) == Levels.FIRST) {
+      return ledger.domain();
+    }
+    return of(ledger.store(), copy.host()) == Levels.FIRST ? copy.host() : null;
   }
 }

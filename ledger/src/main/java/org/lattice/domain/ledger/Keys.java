@@ -148,6 +148,10 @@ public enum Keys {
   HELD_AT(',', Owner.CONVERSATION),
   /** Domain that shares a conversation with us: nothing. */
   PEER('p', Owner.EACH),
+  /** Peer: the rule level that it last declared. */
+  LEVEL(0xa8, Owner.EACH),
+  /** Peer without a {@link #LEVEL}, raised conversation, its address there: nothing. */
+  AWAITS_LEVEL(0xa9, Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, another that once named it as its parent: nothing. */
   REPLY('q', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer: Refusal. */

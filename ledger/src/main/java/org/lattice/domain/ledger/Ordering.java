@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
@@ -18,6 +21,7 @@ import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
+import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * One log entry's deltas for one hosted conversation: each gets the next version, or is refused.
@@ -48,6 +52,7 @@ final class Ordering {
       return; // A repeat, or early: its sender tries again until the history shows it.
     }
     Set<String> domainsBefore = document.domains();
+    LevelWish wish = Raising.newWishIn(effects, document, delta);
     document.rebaseAsSecondRelease(effects.format == 2);
     Entry entry;
     try {
@@ -67,24 +72,46 @@ final class Ordering {
             && document.role(delta.writer().author()) != null) {
           Declining.check(ledger.histories(), copy, ordered, delta);
         }
+        if (wish != null && mayInvite(document, delta)) {
+          Raising.check(ledger, document, delta, wish);
+        }
         entry = orderWithinMemory(document, delta, order);
       }
     } catch (Refusal refusal) {
       refuse(delta, refusal, order.getTimeMs());
       return;
     }
-    Version version =
-        new Version(
-            document.version(), entry, document.hash(), order.hasProof() ? order.getProof() : null);
+    effects.noteRecency(order.getRecency());
+    add(document, entry, order.hasProof() ? order.getProof() : null, domainsBefore);
+    if (wish != null) {
+      raise(document, order);
+    } else if (document.level() > Levels.FIRST) {
+      Raising.reviewInvited(effects, delta);
+    }
+  }
+
+  /** It follows its wish at once, so no domain can be invited between the check and the raise. */
+  private void raise(Conversation document, Order order) {
+    try {
+      Entry entry = document.order(Levels.raise(document), order.getTimeMs(), order.getKeyTimeMs());
+      add(document, entry, null, document.domains());
+      Raising.review(effects, document.participants().keySet());
+    } catch (Refusal _) {
+      // The conversation is at a limit on versions or writers, and stays at its level.
+    }
+  }
+
+  private void add(
+      Conversation document, Entry entry, @Nullable Proof proof, Set<String> domainsBefore) {
+    Version version = new Version(document.version(), entry, document.hash(), proof);
     ordered.add(version);
     copy.lastHashes.add(version.number(), version.hash());
-    effects.noteRecency(order.getRecency());
     if (effects.format >= 3 && Restores.lieBetween(copy.freshIndex, effects.index)) {
       copy.freshVersion = version.number();
       copy.freshIndex = effects.index;
     }
     orderedBytes += entry.bytes().size();
-    if (!document.domains().equals(domainsBefore)) {
+    if (copy.members.lagBehind(document, domainsBefore)) {
       updateMembers(document);
     }
     if (version.endsSegment() || Segment.isFull(ordered.size(), orderedBytes)) {
@@ -179,7 +206,7 @@ final class Ordering {
         ledger.meet(domain);
       }
     }
-    copy.members = ledger.cache().share(copy.members.with(document.domains(), document.version()));
+    copy.members = ledger.cache().share(copy.members.after(document));
   }
 
   void closeSegment() {
@@ -192,13 +219,16 @@ final class Ordering {
 
   /** Our key signed this segment. If it does not replay, that key was in other hands. */
   boolean recover(Segment segment) {
+    if (segment.endsAtRaise() && DomainLevels.own(effects.format) == Levels.FIRST) {
+      return false; // As at a sibling of the release before. It fits once the upgrade is finished.
+    }
     Members members = copy.members;
     Conversation document = ledger.documents().of(copy);
     try {
       for (Version version : segment.versions()) {
         Set<String> domainsBefore = document.domains();
         ledger.documents().replay(copy, document, segment.prefix(version.number()));
-        if (!document.domains().equals(domainsBefore)) {
+        if (copy.members.lagBehind(document, domainsBefore)) {
           updateMembers(document);
         }
       }

@@ -32,8 +32,8 @@ final class Retreat {
         } catch (BadHistoryException e) {
           throw new IllegalStateException("our own copy of " + copy.id() + " is wrong", e);
         }
-        if (!document.domains().equals(before)) {
-          members = members.with(document.domains(), version.number());
+        if (members.lagBehind(document, before)) {
+          members = members.after(document);
         }
         copy.timeMillis = version.entry().timeMillis();
       }

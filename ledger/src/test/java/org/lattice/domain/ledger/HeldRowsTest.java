@@ -56,6 +56,7 @@ class HeldRowsTest {
           Keys.FILE_STOCKTAKING,
           Keys.PUSH_KEY,
           Keys.PEER,
+          Keys.LEVEL,
           Keys.WITHDRAWING,
           Keys.COVERAGE,
           Keys.DOUBT,
@@ -84,6 +85,7 @@ class HeldRowsTest {
         switch (table) {
           case INBOX, READ, KEPT, CHOICES, MENTION, ADDED_AGAIN, FILE_CLAIM -> table.of(ANN, ID);
           case CHANGE, REVIEW, LATE_REVIEW, PUSH_DUE -> table.of(7L, ID);
+          case AWAITS_LEVEL -> table.of("c.test", ID);
           case REPLY -> table.of("c.test/parent", ID);
           case CURSOR, AUDIENCE, RENEWED_FOR -> table.of("b.test");
           default -> table.of(ID);

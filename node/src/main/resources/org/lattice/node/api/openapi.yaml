@@ -299,8 +299,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, version, hash, attributes, participants, messages, copy]
+                required: [id, version, hash, level, attributes, participants, messages, copy]
                 properties:
+                  level: { type: integer, description: The conversation's rule level. }
                   copy: { $ref: "#/components/schemas/CopyStatus" }
                   id: { $ref: "#/components/schemas/ConversationId" }
                   version: { $ref: "#/components/schemas/Version" }
@@ -1189,7 +1190,7 @@ components:
         role: { $ref: "#/components/schemas/Role" }
         status:
           type: string
-          enum: [unknown, disabled, undelivered, unreachable]
+          enum: [unknown, disabled, undelivered, outdated, unreachable]
           description: Absent while nothing speaks against the address.
     Participant:
       type: object
@@ -1320,7 +1321,7 @@ components:
               parent: { $ref: "#/components/schemas/MessageId" }
               address: { $ref: "#/components/schemas/Address" }
               role: { $ref: "#/components/schemas/Role" }
-              status: { type: string, enum: [present, unknown, disabled, undelivered] }
+              status: { type: string, enum: [present, unknown, disabled, undelivered, outdated] }
               key: { type: string }
               value: { type: string }
               steps:

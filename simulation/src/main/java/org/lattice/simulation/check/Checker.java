@@ -7,15 +7,22 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Levels;
+import org.lattice.document.Refusal;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.members.OwnMap;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -33,6 +40,10 @@ public final class Checker implements Observer {
   private final Trace trace;
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, Integer> restores = new HashMap<>();
+
+  /** The domains that have at some time been at the first rule level. */
+  private final Set<String> outdated = new HashSet<>();
+
   private final Hasher fingerprint = Hashing.murmur3_128().newHasher();
 
   /** Starts to watch a federation that has not run yet. */
@@ -71,6 +82,13 @@ public final class Checker implements Observer {
     ledger.listenFirst(
         new Ledger.Listener() {
           @Override
+          public void applying(Round round) {
+            if (DomainLevels.own(round.getFormat()) == Levels.FIRST) {
+              outdated.add(ledger.domain());
+            }
+          }
+
+          @Override
           public void appended(ConversationCopy copy, Segment segment) {
             trace.add(() -> node + " has " + copy.id() + " to " + segment.end());
             if (!isLeftBehind(node, ledger)) {
@@ -86,17 +104,29 @@ public final class Checker implements Observer {
               var verdict = new History.Verdict(refusal.getCode(), copy.version());
               history(copy.id())
                   .refusedByHost(Refusals.writer(refusal), refusal.getNumber(), verdict);
+            } else if (refusal.getCode().equals(Refusal.OUTDATED) && !isLeftBehind(node, ledger)) {
+              history(copy.id()).wishRefused(Refusals.writer(refusal), refusal.getNumber());
             }
           }
 
           @Override
           public void stopChanged(ConversationCopy copy) {
             var stop = copy.stop();
-            if (stop != null) {
+            if (stop != null && !isLeftAtRaise(copy.id(), stop)) {
               throw new BrokenPromise(node + " stopped " + copy.id() + ": " + stop.getReason());
             }
           }
         });
+  }
+
+  /** Whether a host may have given the domain nothing, because it came after a raise. */
+  public boolean mayBeLeftOut(History history, String domain) {
+    return outdated.contains(domain) && history.cameAfterRaise(domain);
+  }
+
+  /** The one stop between honest domains. Convergence shows that it ends with the upgrade. */
+  private boolean isLeftAtRaise(String id, Stop stop) {
+    return history(id).isRaise(stop.getCut().getBadVersion());
   }
 
   /** It may commit the end of its log. A client that was shown any of that breaks a promise. */

@@ -227,6 +227,11 @@ final class ClientWatch implements ClientListener {
     }
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
+    // A restore may have taken such a domain back to before its upgrade, and its copy with it.
+    boolean lost = closed.getCause() == Closed.Cause.DIVERGED && checker.restores(domain) > 0;
+    if ((denied || lost) && checker.mayBeLeftOut(history, domain)) {
+      return;
+    }
     require(
         denied
             && (history.wasOutside(address, since)

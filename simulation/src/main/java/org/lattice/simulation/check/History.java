@@ -2,6 +2,7 @@ package org.lattice.simulation.check;
 
 import static org.lattice.simulation.check.BrokenPromise.require;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,9 +17,12 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
@@ -43,6 +47,8 @@ public final class History {
   /** Refused before the host was restored from a backup, which may not hold the refusal. */
   private final Set<WriterId> revocable = new HashSet<>();
 
+  private final Set<String> latecomers = new HashSet<>();
+  private final Set<WriterId> refusedAtHome = new HashSet<>();
   private final Map<WriterId, Long> promisedThrough = new LinkedHashMap<>();
 
   /** For each address and each domain that ever took part: its last removal, or PRESENT. */
@@ -78,6 +84,18 @@ public final class History {
 
   public long head() {
     return versions.size();
+  }
+
+  public int level() {
+    return document.level();
+  }
+
+  boolean cameAfterRaise(String domain) {
+    return latecomers.contains(domain);
+  }
+
+  boolean isRaise(long version) {
+    return version > 0 && Levels.isRaise(at(version).entry().delta());
   }
 
   public boolean takesPart(String address) {
@@ -159,6 +177,19 @@ public final class History {
     justifyRefusals();
   }
 
+  /** The author's own domain may refuse a wish, and a restore of that may lose the refusal. */
+  void wishRefused(WriterId writer, long number) {
+    require(
+        LevelWish.in(sent(writer, number)) != null,
+        "%s: delta %d of %s wants no level, but was refused as outdated",
+        id,
+        number,
+        writer);
+    if (refusedFrom.putIfAbsent(writer, number) == null) {
+      refusedAtHome.add(writer);
+    }
+  }
+
   boolean isRefusedFrom(WriterId writer, long number) {
     return refusedFrom.getOrDefault(writer, 0L) == number
         && document.lastNumber(writer) == number - 1;
@@ -226,6 +257,9 @@ public final class History {
             writer ->
                 Names.domainOf(writer.author()).equals(domain) || refusedFrom.containsKey(writer));
     toldRefused.clear();
+    refusedAtHome.stream()
+        .filter(writer -> Names.isAt(writer.author(), domain))
+        .forEach(revocable::add);
     if (domain.equals(Names.hostOf(id))) {
       revocable.addAll(refusedFrom.keySet());
     }
@@ -264,6 +298,7 @@ public final class History {
         require(
             set.standing() == Standing.PRESENT
                 || set.standing() == Standing.DISABLED
+                || set.standing() == Standing.OUTDATED
                 || everInvitedTooEarly.contains(set.address()),
             "%s: %s has an account, but is called %s",
             id,
@@ -272,6 +307,9 @@ public final class History {
       }
     }
     justifyRefusals();
+    if (level() > Levels.FIRST) {
+      latecomers.addAll(Sets.difference(document.domains(), removedAt.keySet()));
+    }
     Set<String> present = new HashSet<>(document.participants().keySet());
     present.addAll(document.domains());
     // A first delta may add its author and remove them again.
@@ -327,6 +365,14 @@ public final class History {
                   ops.get(i - 1).equals(RoleChangeMark.OP)
                       && ops.get(i) instanceof Op.SetParticipant set
                       && document.role(set.address()) == null);
+    }
+    LevelWish wish = LevelWish.in(delta);
+    if (wish != null && wish.level() > document.level()) {
+      boolean byOwner = document.role(delta.writer().author()) == Role.OWNER;
+      if (code.equals(Refusal.OUTDATED)
+          || (code.equals(Refusal.FORBIDDEN) && wish.now() && !byOwner)) {
+        return true;
+      }
     }
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;

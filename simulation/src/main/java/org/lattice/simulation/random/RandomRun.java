@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.domain.setup.Settings;
 import org.lattice.replication.ReplicaSettings;
 import org.lattice.simulation.Federation;
@@ -159,7 +160,7 @@ public final class RandomRun {
       starvation.step();
       uploads.step(crowd.devices());
       secondRelay.step(world);
-      upgrades.step(world);
+      upgrades.step(world, crowd.devices());
       splits.step(world, nemesis);
       federation.runFor(dice.millis(1, longestGapMillis).dividedBy(dice.oneIn(4) ? 20 : 1));
       if (step == outageStep) {
@@ -175,6 +176,7 @@ public final class RandomRun {
     links.heal();
     secondRelay.heal();
     splits.heal();
+    upgrades.heal(world);
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
@@ -219,6 +221,7 @@ public final class RandomRun {
     for (History history : world.checker().histories()) {
       tally.add("deltas saved", history.head());
       tally.add("writers refused", history.refusals());
+      tally.add("conversations raised", history.level() - Levels.FIRST);
     }
     return tally;
   }

@@ -1,40 +1,84 @@
 package org.lattice.simulation.random;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.lattice.client.Client;
+import org.lattice.client.OpenConversation;
+import org.lattice.client.Unsaved;
+import org.lattice.document.Delta;
+import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
+import org.lattice.document.WriterId;
 import org.lattice.domain.setup.Settings;
 import org.lattice.replication.log.StoreFormat;
+import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 
 /**
  * In some runs the domains begin with the format of an earlier release, as if their nodes had just
  * been upgraded. Their operators then try to finish that, at any moment and through any node.
+ *
+ * <p>In some runs, with or without that, users wish for the next rule level.
  */
 final class Upgrades {
   private static final int RUNS_PER_UPGRADE = 3;
   private static final int STEPS_PER_TRY = 30;
+  private static final int STEPS_PER_WISH = 8;
 
   /** Its own, so that it changes no other choice of the run. */
   private final Dice dice;
 
   private final boolean unfinished;
   private final int firstFormat;
+  private final boolean wishes;
 
   Upgrades(long seed) {
     dice = new Dice(new SplittableRandom(Long.reverse(seed)).split());
     unfinished = dice.oneIn(RUNS_PER_UPGRADE);
     firstFormat = dice.between(StoreFormat.UNRAISED, StoreFormat.NEWEST - 1);
+    wishes = dice.oneIn(unfinished ? 2 : 4);
   }
 
   Settings begin(Settings settings) {
     return unfinished ? settings.withFirstFormat(firstFormat) : settings;
   }
 
-  void step(World world) {
-    if (!unfinished || !dice.oneIn(STEPS_PER_TRY)) {
+  void step(World world, List<Device> devices) {
+    if (wishes && dice.oneIn(STEPS_PER_WISH)) {
+      Device device = dice.pick(devices);
+      LevelWish wish = new LevelWish(Levels.SECOND, dice.oneIn(2));
+      device.user().process().execute(() -> wish(device, wish));
+    }
+    if (!unfinished || !dice.oneIn(wishes ? STEPS_PER_WISH : STEPS_PER_TRY)) {
       return;
     }
     SimulatedNode node = dice.pick(dice.pick(world.domains()).nodes());
     node.process().execute(() -> finish(world, node));
+  }
+
+  /** Domains that were left behind catch up only once they have finished. */
+  void heal(World world) {
+    if (unfinished && wishes) {
+      for (SimulatedDomain domain : world.domains()) {
+        SimulatedNode node = dice.pick(domain.nodes());
+        node.process().execute(() -> finish(world, node));
+      }
+      world.after(Duration.ofSeconds(5), () -> heal(world));
+    }
+  }
+
+  /** By a new writer, so that a refusal takes no typing with it. */
+  private void wish(Device device, LevelWish wish) {
+    if (!device.editable().isEmpty()) {
+      OpenConversation open = dice.pick(device.editable());
+      Client client = device.user().client();
+      WriterId writer = new WriterId(client.address(), client.newId());
+      Delta delta =
+          Delta.of(writer, 1, open.version(), open.hash(), ByteString.EMPTY, List.of(wish.op()));
+      client.resend(new Unsaved(open.id(), List.of(delta)), device);
+    }
   }
 
   private static void finish(World world, SimulatedNode node) {

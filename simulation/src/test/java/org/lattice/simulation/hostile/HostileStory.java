@@ -16,6 +16,7 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.domain.setup.Settings;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
@@ -53,10 +54,10 @@ abstract class HostileStory {
   private final OpenConversation calmAtB = user(BOB, 0).open(calmAtA.id());
 
   /** Log files are small, since zeroing production's would take most of each test's time. */
-  private static Federation federation() {
+  private Federation federation() {
     var options =
         new Federation.Options(
-            settings -> settings,
+            this::adjust,
             node -> new ReplicaSettings(node, 3, 128 << 10, 1 << 20, 1L << 30, 512 << 10, false));
     Federation federation = new Federation(1, options, List.of(A, B, C));
     LinkDelays delays = LinkDelays.of(List.of(A, B, C, EVIL), (_, _) -> 35);
@@ -65,6 +66,11 @@ abstract class HostileStory {
             delays, 10, new Impairment.Loss(0, 0), 0.01, new Impairment.Reorder(0, 0), 1000);
     federation.relay().change(faults -> faults.impair(jittery));
     return federation;
+  }
+
+  /** It is called before a subclass's fields are set. */
+  Settings adjust(Settings settings) {
+    return settings;
   }
 
   @BeforeEach
