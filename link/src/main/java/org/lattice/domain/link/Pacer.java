@@ -35,6 +35,10 @@ final class Pacer {
   private static final double HARSHEST_FIRST_CUT = 0.5;
   private static final double GROWTH_PER_ROUND_TRIP = 0.2;
   private static final double FIRST_GROWTH_PER_ROUND_TRIP = 0.6;
+
+  /** On a thin link reports are few, and an overshoot would stand for long before the next. */
+  private static final double MOST_ROUND_TRIPS_PER_REPORT = 0.25;
+
   private static final double ROOM_PER_LIVE_BYTE = 4;
   private static final double SAFE_SHARE = 0.85;
   private static final double REFUTED_AT = 2.5;
@@ -171,7 +175,7 @@ final class Pacer {
         && queueNanos <= 2 * tolerated
         && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
-      double roundTrips = Math.min(1, (double) sinceReport / roundTrip);
+      double roundTrips = Math.min(MOST_ROUND_TRIPS_PER_REPORT, (double) sinceReport / roundTrip);
       double quick = rate * (1 + FIRST_GROWTH_PER_ROUND_TRIP * roundTrips);
       double cautious = rate * (1 + GROWTH_PER_ROUND_TRIP * Math.min(1, calm) * roundTrips);
       rate = isFirstGrowth(roundTrip, now) ? quick : Math.clamp(safeRate, cautious, quick);
