@@ -140,6 +140,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Splitting by itself, for load and for size](splitting-by-itself.md) | |
 | [Twelve one-core nodes](twelve-small-nodes.md) | |
 | [What a keystroke waits for at 58,000 a second](waiting-for-a-core.md) | |
+| [One scheduler for each loop](one-scheduler.md) | |
 | [Calls that hold the loop](calls-that-hold-the-loop.md) | |
 | [Stalls that come in step](stalls-in-step.md) | |
 | [One fair queue](one-fair-queue.md) | |
@@ -241,7 +242,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A cheaper rig](a-cheap-rig.md) | |
 | [Measuring shards, slow disks and distant nodes](measuring-shards.md) | Shards now come in any number. |
 | [A keystroke's budget, and the first timing of shards](a-keystrokes-budget.md) | |
-| [Spending a local keystroke's slack](spending-a-local-keystrokes-slack.md) | Clients that wait for each answer: [by-turns-with-7bc1dc8d](by-turns-with-7bc1dc8d.md). |
+| [Spending a local keystroke's slack](spending-a-local-keystrokes-slack.md) | The wait: [one-scheduler](one-scheduler.md). Clients that wait for each answer: [by-turns-with-7bc1dc8d](by-turns-with-7bc1dc8d.md). |
 | [What else a keystroke could save](what-else-a-keystroke-could-save.md) | |
 | [First runs with moves and the index](first-runs-with-moves-and-the-index.md) | |
 | [Runs on one-core and four-core machines](runs-on-small-machines.md) | Why the p99 is high: [one-core-tail](one-core-tail.md). |

@@ -75,7 +75,7 @@ public final class Domain implements DomainAccess {
     this.balance =
         new Balance(
             settings, environment.loop(), gateways, environment.neighbours(), this::tellLoad);
-    this.programs = new Gateway(settings, environment.loop(), settings.socketThreads() == 0);
+    this.programs = new Gateway(settings, environment.loop());
     this.withdrawals =
         new Withdrawals(
             settings,

@@ -287,9 +287,9 @@ public final class Shards {
   }
 
   private void addGateways(Loop rootLoop) {
-    machine.socketLoops().forEach(loop -> gateways.add(new Gateway(settings, loop, false)));
+    machine.socketLoops().forEach(loop -> gateways.add(new Gateway(settings, loop)));
     if (gateways.isEmpty()) {
-      gateways.add(new Gateway(settings, rootLoop, true));
+      gateways.add(new Gateway(settings, rootLoop));
     }
     for (Gateway gateway : gateways) {
       int part = Mesh.FIRST_GATEWAY + gateways.indexOf(gateway);

@@ -1,5 +1,6 @@
 package org.lattice.platform;
 
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.lattice.platform.meter.Meters;
 
@@ -36,6 +37,27 @@ public interface Loop extends Timers {
   /** For a write that gathers: it waits for this turn's work, and for none of the next turn's. */
   default void atEndOfTurn(Runnable flush) {
     execute(flush);
+  }
+
+  /** The scheduler of all that runs on this thread. For use on it. */
+  Agenda agenda();
+
+  /** How long an update should now wait at that place, to share its cost with others. */
+  default long slackNanos(Slack place) {
+    return agenda().thrift().slackNanos(place);
+  }
+
+  /** See {@link Thrift#liveShare}. */
+  default double liveShare() {
+    return agenda().thrift().liveShare();
+  }
+
+  /**
+   * Has the agenda repeat a step for as long as it returns true. It should take about a millisecond
+   * at most.
+   */
+  default void work(Rank rank, BooleanSupplier step) {
+    agenda().add(rank, step);
   }
 
   /** Runs a task when this loop ends, if that is before its process does. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Agenda;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.StorageException;
@@ -21,6 +22,7 @@ import org.lattice.platform.meter.Meters;
 
 /** A node on real threads, files and RocksDB, which reaches its siblings through a map. */
 final class LocalNode implements Loop, Siblings, AutoCloseable {
+  private final Agenda agenda = new Agenda(this);
   private final Meters meters = new Meters(System::nanoTime);
   final Replica log;
   final CheckedMachine machine;
@@ -80,6 +82,11 @@ final class LocalNode implements Loop, Siblings, AutoCloseable {
     } catch (RuntimeException | Error e) {
       crash.completeExceptionally(e);
     }
+  }
+
+  @Override
+  public Agenda agenda() {
+    return agenda;
   }
 
   @Override

@@ -7,7 +7,9 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.NoRoomException;
+import org.lattice.platform.Agenda;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Rank;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Meters;
 import org.slf4j.Logger;
@@ -114,6 +116,16 @@ public final class ScopedLoop implements Loop {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, guard(task));
+  }
+
+  @Override
+  public void work(Rank rank, BooleanSupplier step) {
+    loop.work(rank, guardStep(step));
+  }
+
+  @Override
+  public Agenda agenda() {
+    return loop.agenda();
   }
 
   @Override

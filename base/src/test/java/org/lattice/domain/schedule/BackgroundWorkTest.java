@@ -16,30 +16,8 @@ final class BackgroundWorkTest {
   private int steps;
 
   @Test
-  void aLoopWithLongTurnsGivesACrowdOfUrgentChoresLongerSlices() {
-    // Each of nine slices makes up for its wait of 20 ms twice over, at 80 steps a millisecond.
-    assertThat(stepsInTenLongTurns(100, 0.75)).isBetween(28_000, 29_000);
-  }
-
-  @Test
-  void noWaitEarnsMoreThanTheLongestSlice() {
-    // A first short slice, and nine of 51.2 ms.
-    assertThat(stepsInTenTurns(200, 100, 0.75)).isEqualTo(64 + 9 * 4096);
-  }
-
-  @Test
-  void choresWithHalfTheThreadKeepTheirShortSlices() {
-    assertThat(stepsInTenLongTurns(100, 0.5)).isEqualTo(640);
-  }
-
-  @Test
-  void aFewLongChoresKeepTheirShortSlices() {
-    assertThat(stepsInTenLongTurns(12, 0.75)).isEqualTo(640);
-  }
-
-  @Test
   void shortChoresEndInTheOrderThatTheyCameAndALongOneGivesWay() {
-    BackgroundWork background = new BackgroundWork(process, 0.75);
+    BackgroundWork background = BackgroundWork.awaited(process);
     List<String> done = new ArrayList<>();
     background.add(() -> ++steps < 1000 || !done.add("long"));
     var left = new AtomicInteger(5);
@@ -49,17 +27,31 @@ final class BackgroundWorkTest {
     assertThat(done).containsExactly("five steps", "one step", "long");
   }
 
-  private int stepsInTenLongTurns(int count, double share) {
-    return stepsInTenTurns(20, count, share);
+  @Test
+  void aCrowdOfChoresHoldsUpAnotherOwnerForOneSlice() {
+    BackgroundWork crowd = BackgroundWork.awaited(process);
+    for (int i = 0; i < 1000; i++) {
+      crowd.add(() -> ++steps < 0);
+    }
+    var stepsBefore = new AtomicInteger();
+    BackgroundWork.awaited(process).add(() -> stepsBefore.addAndGet(steps) < 0);
+
+    scheduler.runFor(ofMillis(10));
+
+    assertThat(stepsBefore).hasValue(64);
+    assertThat(steps).isEqualTo(1000);
   }
 
-  private int stepsInTenTurns(int turnMillis, int count, double share) {
-    process.setTaskCost(ofMillis(turnMillis));
-    BackgroundWork background = new BackgroundWork(process, share);
-    for (int i = 0; i < count; i++) {
-      background.add(() -> ++steps > 0);
-    }
-    scheduler.runFor(ofMillis(turnMillis * 19L / 2));
-    return steps;
+  @Test
+  void choresEndWithTheirScope() {
+    ScopedLoop scope = new ScopedLoop(process);
+    new BackgroundWork(scope).add(() -> ++steps > 0);
+    scheduler.runFor(ofMillis(1));
+    int before = steps;
+
+    scope.close();
+    scheduler.runFor(ofMillis(10));
+
+    assertThat(steps).isPositive().isEqualTo(before);
   }
 }

@@ -24,7 +24,6 @@ import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
-import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
@@ -239,7 +238,6 @@ public final class Posts {
     private final Alarm next;
     private final Alarm silence = new Alarm(loop, this::missed);
     private int silentSeconds;
-    private @Nullable Load load;
     private boolean stopped;
 
     Watch(int shard, Post post) {
@@ -368,12 +366,11 @@ public final class Posts {
 
     private void look() {
       next.after(post.isMoving() ? MOVING_LOOK_NANOS : LOOK_NANOS);
-      load = load == null ? new Load(post.loop()) : load;
       CopyReport.Builder seen = post.report(owner.status(shard));
       CopyReport report =
           seen == null
               ? null
-              : seen.mergeFrom(owner.use(shard)).setBusy((float) load.share()).build();
+              : seen.mergeFrom(owner.use(shard)).setBusy((float) post.loop().liveShare()).build();
       loop.execute(
           () -> {
             silentSeconds = 0;

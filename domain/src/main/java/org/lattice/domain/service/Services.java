@@ -55,8 +55,6 @@ import org.lattice.replication.ReplicatedLog;
 
 /** Everything that a node builds on its store. It is thrown away whole if the store is replaced. */
 public final class Services {
-  private static final double BACKGROUND_SHARE = 0.75;
-
   private final ScopedLoop scope;
   private final PendingCalls calls;
   private final Ledger ledger;
@@ -107,7 +105,7 @@ public final class Services {
             environment.log()::settled);
     leadership = new Leadership(settings, environment.on(scope), ledger);
     shardCalls = new ShardCalls(scope, environment.neighbours());
-    background = new BackgroundWork(scope, BACKGROUND_SHARE);
+    background = BackgroundWork.awaited(scope);
     calls = new PendingCalls(scope, environment.log(), background);
     ShardParts beside =
         new ShardParts(scope, ledger, leadership, calls, shardCalls, this::outlastEarlierLeaders);

@@ -14,11 +14,9 @@ import org.lattice.protocol.proto.ClientProto.Open;
 /**
  * While a crowd comes from a failed node or a split, this holds back the resumes that have missed
  * no recent change. Most are such, and each costs several reads of the store. One goes ahead the
- * moment that its conversation changes, and the rest follow in a small share of the thread.
+ * moment that its conversation changes, and the rest follow in the background.
  */
 final class IdleResumes {
-  private static final double SHARE = 0.2;
-
   /** More than a sibling sheds in good health. */
   private static final int CALM_ARRIVALS_PER_SECOND = 400;
 
@@ -39,7 +37,7 @@ final class IdleResumes {
 
   IdleResumes(SessionParts parts) {
     this.parts = parts;
-    this.slowly = new BackgroundWork(parts.loop(), SHARE);
+    this.slowly = new BackgroundWork(parts.loop());
     this.meter = parts.loop().meters().queue("idle_resumes");
     this.crowdEndsNanos = parts.loop().nanos();
     this.arrivals = new Allowance(CALM_ARRIVALS_PER_SECOND, CALM_BURST, crowdEndsNanos);

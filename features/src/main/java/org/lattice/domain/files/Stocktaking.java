@@ -23,7 +23,6 @@ import org.lattice.protocol.Segment;
  */
 final class Stocktaking {
   static final int FIRST_FORMAT = 5;
-  private static final double SHARE = 0.05;
 
   /** Between looks at the format, and between notes of how far it has come. */
   private static final long GAP_NANOS = 10 * SECOND;
@@ -45,7 +44,7 @@ final class Stocktaking {
     this.ledger = parts.ledger();
     this.files = files;
     this.found = found;
-    this.background = new BackgroundWork(loop, SHARE);
+    this.background = new BackgroundWork(loop);
   }
 
   /** Whether the conversation's history may name files that are neither stored nor due. */

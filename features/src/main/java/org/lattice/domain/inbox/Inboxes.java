@@ -14,9 +14,6 @@ import org.lattice.platform.Loop;
 
 /** Lists and searches this shard's part of any account's inbox. */
 public final class Inboxes {
-  /** Of the loop. Searches take turns among themselves, so no other work waits for each of them. */
-  private static final double SEARCH_SHARE = 0.5;
-
   /** A listing holds its page, and the places that it has yet to visit. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -42,7 +39,8 @@ public final class Inboxes {
         new Listing.Parts(
             loop,
             background,
-            new BackgroundWork(loop, SEARCH_SHARE),
+            // Searches take turns among themselves, so no other work waits for each of them.
+            BackgroundWork.awaited(loop),
             new SearchLine(loop),
             calls,
             ledger,

@@ -11,13 +11,12 @@ import org.lattice.platform.Store;
  */
 final class OldFilters {
   private static final int ROWS_PER_STEP = 32;
-  private static final double SHARE = 0.05;
 
   private OldFilters() {}
 
   static void delete(Loop loop, Store store) {
     byte[][] from = {Keys.TRIGRAMS.of()};
-    new BackgroundWork(loop, SHARE)
+    new BackgroundWork(loop)
         .add(
             () -> {
               Store.Batch batch = new Store.Batch();

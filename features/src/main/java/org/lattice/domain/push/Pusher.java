@@ -37,7 +37,6 @@ import org.lattice.protocol.Segment;
  * a browser then recognises. See journal/notifications.md.
  */
 public final class Pusher implements Ledger.Listener {
-  private static final double SHARE = 0.2;
   private static final long GAP_NANOS = 50 * MILLI;
   private static final int ROWS_PER_PASS = 256;
 
@@ -66,7 +65,7 @@ public final class Pusher implements Ledger.Listener {
     this.calls = calls;
     this.leader = leader;
     this.pushes = pushes;
-    this.background = new BackgroundWork(loop, SHARE);
+    this.background = new BackgroundWork(loop);
     this.next = new Alarm(loop, this::pass);
   }
 

@@ -20,7 +20,6 @@ import org.lattice.protocol.proto.FederationProto;
  * and leaves it only through the log, so a new leader carries on.
  */
 public final class Standings implements Ledger.Listener {
-  private static final double SHARE = 0.1;
   private static final long RETRY_NANOS = SECOND;
   private static final byte REVIEWS = Keys.REVIEW.of()[0];
 
@@ -54,7 +53,7 @@ public final class Standings implements Ledger.Listener {
   /** {@code leader} takes a command for the log, and may lose it. */
   public Standings(Loop loop, Ledger ledger, Consumer<Command> leader, CurrentCopies current) {
     this.loop = loop;
-    this.background = new BackgroundWork(loop, SHARE);
+    this.background = new BackgroundWork(loop);
     this.rosters = new Rosters(ledger);
     this.reviews = new Passes(new Reviews(ledger, rosters, Keys.REVIEW, leader, current));
     this.lateReviews = new Passes(new Reviews(ledger, rosters, Keys.LATE_REVIEW, leader, current));

@@ -53,8 +53,6 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
  * This class only routes; the decisions are in the host and follow packages.
  */
 public final class Leader implements Ledger.Listener {
-  private static final double BACKGROUND_SHARE = 0.5;
-
   /** A successor must meet each peer again, and catch up with it. */
   private static final int MANY_PEERS = 32;
 
@@ -98,7 +96,7 @@ public final class Leader implements Ledger.Listener {
     SignerGate signerGate = new SignerGate(scope, ledger, environment.keyring(), rounds);
     Signing signing = new Signing(scope, ledger.signers());
     this.time = new Timekeeper(scope, ledger, rounds);
-    BackgroundWork background = new BackgroundWork(scope, BACKGROUND_SHARE);
+    BackgroundWork background = new BackgroundWork(scope);
     this.term = new LeaderTerm(scope, ledger, rounds);
     this.rootConflicts = new RootConflicts(term, signerGate, background);
     this.accountCheck = new AccountCheck(ledger.store(), rounds);

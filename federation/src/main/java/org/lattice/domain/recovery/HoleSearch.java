@@ -28,8 +28,6 @@ import org.lattice.protocol.Signatures;
 public final class HoleSearch {
   private static final int FIRST_FORMAT = 5;
   private static final int ROWS_PER_STEP = 256;
-  private static final double SHARE = 0.02;
-
   private final Loop loop;
   private final Ledger ledger;
   private final Function<Command, CompletableFuture<?>> log;
@@ -53,7 +51,7 @@ public final class HoleSearch {
     if (ledger.format() < FIRST_FORMAT || ledger.isRecovering()) {
       start();
     } else {
-      new BackgroundWork(loop, SHARE).add(() -> cut.isEmpty() ? list() : read(), () -> false);
+      new BackgroundWork(loop).add(() -> cut.isEmpty() ? list() : read(), () -> false);
     }
   }
 

@@ -17,12 +17,11 @@ class ArrivalsTest {
   private final List<Integer> taken = new ArrayList<>();
 
   @Test
-  void aFloodOfMessagesTakesOneTask() {
-
+  void aFloodOfMessagesTakesFewTasks() {
     flood((_, address) -> taken.add(address));
 
     assertThat(taken).hasSize(1000).isSorted();
-    assertThat(scheduler.eventsRun()).isOne();
+    assertThat(scheduler.eventsRun()).isLessThan(32);
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
-import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 
 /**
@@ -64,7 +63,6 @@ public final class Balance {
   private final List<Gateway> gateways;
   private final Neighbours neighbours;
   private final Consumer<NodeLoad> siblings;
-  private final Load load;
   private final Alarm tick;
   private final Map<Integer, Report> reports = new TreeMap<>();
   private final Map<Integer, Integer> ticksAway = new HashMap<>();
@@ -105,7 +103,6 @@ public final class Balance {
     this.loop = loop;
     this.gateways = gateways;
     this.siblings = siblings;
-    this.load = new Load(loop);
     this.tick = new Alarm(loop, this::tick);
     if (!gateways.isEmpty()) {
       loop.execute(this::tick);
@@ -274,7 +271,7 @@ public final class Balance {
    * that for cores, so a fuller machine counts by half.
    */
   private double busiestShare() {
-    double share = neighbours.map().shards().size() == 1 ? load.share() : 0;
+    double share = neighbours.map().shards().size() == 1 ? loop.liveShare() : 0;
     for (Gateway gateway : gateways) {
       share = Math.max(share, gateway.busyShare());
     }

@@ -34,13 +34,8 @@ final class Connection extends Chain.Link<Connection> {
 
   long beatDueNanos;
 
-  /** Where it waits to be written, and since when. */
-  Outflow.@Nullable Line line;
-
-  long queuedNanos;
-
-  /** Null unless it has lingered since its last write. */
-  Lingering.@Nullable Stay stay;
+  /** Where it waits to be written. */
+  final Outflow.Place place = new Outflow.Place(this);
 
   /** When it connected, or was last asked to move. */
   long disturbedNanos;
@@ -176,7 +171,7 @@ final class Connection extends Chain.Link<Connection> {
 
   void send(ByteString encoded) {
     if (!closed) {
-      gateway.outflow().writeSoon(this);
+      gateway.outflow().writeSoon(place);
       unsent = unsent.concat(encoded);
     }
   }
@@ -219,7 +214,7 @@ final class Connection extends Chain.Link<Connection> {
 
   /** No screen waits for Held, and Saved goes with its update. */
   void sendAnswer(ServerMessage answer) {
-    if (answer.hasHeld() || (answer.hasSaved() && stay != null)) {
+    if (answer.hasHeld() || (answer.hasSaved() && gateway.outflow().isAtLeisure(place))) {
       sendAtLeisure(ClientFrames.of(answer));
     } else {
       send(answer);
@@ -231,7 +226,7 @@ final class Connection extends Chain.Link<Connection> {
     if (takesTurns || isProgram()) {
       send(encoded);
     } else if (!closed) {
-      gateway.outflow().writeAtLeisure(this);
+      gateway.outflow().writeAtLeisure(place);
       unsent = unsent.concat(encoded);
     }
   }
@@ -241,7 +236,7 @@ final class Connection extends Chain.Link<Connection> {
     if (viewers <= Outflow.CROWD) {
       send(encoded);
     } else if (!closed) {
-      gateway.outflow().writeWithCrowd(this);
+      gateway.outflow().writeWithCrowd(place, viewers);
       unsent = unsent.concat(encoded);
     }
   }
@@ -278,7 +273,7 @@ final class Connection extends Chain.Link<Connection> {
     }
     link.send(unsent.concat(promise));
     writtenNanos = gateway.loop().nanos();
-    stay = null;
+    place.leave();
     unsent = ByteString.EMPTY;
   }
 

@@ -20,7 +20,6 @@ final class Connections {
   /** A client that has just come, or has just been asked to move, is left in peace. */
   private static final long SETTLED_NANOS = 5 * SECOND;
 
-  private static final double BACKGROUND_SHARE = 0.75;
   private static final long LIST_AGAIN_NANOS = 2 * SECOND;
   private static final long INVITE_AGAIN_NANOS = 60 * SECOND;
 
@@ -44,7 +43,7 @@ final class Connections {
         new Tally(loop, settings.commons(), "connections", settings.budget().sessionsOfAccount());
     this.loop = loop;
     this.heartbeats = heartbeats;
-    this.background = new BackgroundWork(loop, BACKGROUND_SHARE);
+    this.background = BackgroundWork.awaited(loop);
     this.listedNanos = loop.nanos();
   }
 

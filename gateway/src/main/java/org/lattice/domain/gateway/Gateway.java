@@ -10,7 +10,6 @@ import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardMap;
-import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -27,27 +26,21 @@ public final class Gateway {
   private final Outflow outflow;
   private final Connections connections;
   private final Standbys standbys;
-  private final Load load;
   private volatile double busyShare;
   private volatile NodeList nodes;
   private volatile Set<Integer> slowNodes = Set.of();
   private long lastNumber;
 
-  /**
-   * Clients sign in at the shard that the settings name.
-   *
-   * @param sharesLoop a shard runs on its loop too
-   */
-  public Gateway(Settings settings, Loop loop, boolean sharesLoop) {
+  /** Clients sign in at the shard that the settings name. */
+  public Gateway(Settings settings, Loop loop) {
     this.settings = settings;
     this.loop = loop;
     this.routes = new Routes(this, settings, loop);
     this.heartbeats = new Heartbeats(loop, routes::isAllStuck);
-    this.outflow = new Outflow(loop, heartbeats, sharesLoop, routes::usesTunnels);
+    this.outflow = new Outflow(loop, heartbeats);
     this.connections = new Connections(loop, settings, heartbeats);
     this.standbys = new Standbys(loop, connections::add);
     this.nodes = NodeList.of(settings, List.of());
-    this.load = new Load(loop);
     loop.meters().trace().belongsTo(settings.domain());
   }
 
@@ -97,7 +90,7 @@ public final class Gateway {
 
   /** For any thread. It is as old as the last call. */
   double busyShare() {
-    post(() -> busyShare = load.share());
+    post(() -> busyShare = loop.liveShare());
     return busyShare;
   }
 

@@ -143,10 +143,6 @@ final class Routes {
     return node == null ? OptionalInt.empty() : OptionalInt.of(node);
   }
 
-  boolean usesTunnels() {
-    return !otherNodes.isEmpty();
-  }
-
   /** Whether every key has a passage. */
   boolean isWhole() {
     return whole;

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.lattice.domain.proto.PassageProto.TunnelPacket;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Slack;
 
 /**
  * Two streams of items between parts of different nodes. Items arrive once and in order, until the
@@ -193,7 +194,7 @@ public final class Tunnel {
   private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      long wait = leisurely ? flushedNanos + tunnels.leisurelyGapNanos() - loop.nanos() : 0;
+      long wait = leisurely ? flushedNanos + loop.slackNanos(Slack.TUNNEL) - loop.nanos() : 0;
       if (wait > 0 && unsentBytes < PACKET_BYTES) {
         gap.after(wait);
       } else {

@@ -1,28 +1,17 @@
 package org.lattice.domain.passage;
 
-import static org.lattice.domain.schedule.Nanos.MILLI;
-
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.PassageProto.TunnelPacket;
-import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Siblings;
 
 /** The {@link Tunnel}s of one part of the mesh, on one channel. */
 public final class Tunnels implements Siblings.Receiver {
-  private static final long LONGEST_GAP_NANOS = 12 * MILLI;
-
-  /** Between these shares of the thread, the gap grows from nothing to the longest. */
-  private static final double EASY_SHARE = 0.2;
-
-  private static final double BUSY_SHARE = 0.5;
-
   private final Loop loop;
-  private final Load load;
   private final Siblings mesh;
   private final Tunnel.Limits limits;
   private final Owner owner;
@@ -41,7 +30,6 @@ public final class Tunnels implements Siblings.Receiver {
 
   public Tunnels(Loop loop, Siblings mesh, Tunnel.Limits limits, Owner owner) {
     this.loop = loop;
-    this.load = new Load(loop);
     this.mesh = mesh;
     this.limits = limits;
     this.owner = owner;
@@ -85,14 +73,6 @@ public final class Tunnels implements Siblings.Receiver {
   @Override
   public void disconnected(int address) {
     open.values().stream().filter(it -> it.address() == address).toList().forEach(Tunnel::fail);
-  }
-
-  /**
-   * A packet costs its two threads far more than its items do. See journal/twelve-small-nodes.md.
-   */
-  long leisurelyGapNanos() {
-    double busy = (load.share() - EASY_SHARE) / (BUSY_SHARE - EASY_SHARE);
-    return (long) (LONGEST_GAP_NANOS * Math.clamp(busy, 0, 1));
   }
 
   SharedWindow windowTo(int address) {

@@ -46,7 +46,7 @@ final class GatewayTest implements ClientLink {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess process = scheduler.newProcess("node");
   private final Gateway gateway =
-      new Gateway(Settings.of("a.test", 0, List.of("http://a.test")), process, false);
+      new Gateway(Settings.of("a.test", 0, List.of("http://a.test")), process);
   private final List<ToShard> asked = new ArrayList<>();
   private final Consumer<ToGateway> shard = gateway.passageTo(0, new Inward());
   private final List<ServerFrame> frames = new ArrayList<>();
@@ -193,9 +193,9 @@ final class GatewayTest implements ClientLink {
     viewOnABusyThread();
 
     update(8, true);
-    scheduler.runFor(ofMillis(40));
+    scheduler.runFor(ofMillis(10));
     update(9, true);
-    scheduler.runFor(ofMillis(19));
+    scheduler.runFor(ofMillis(10));
 
     assertThat(frames).extracting(ServerFrame::getMessagesCount).containsExactly(2);
   }

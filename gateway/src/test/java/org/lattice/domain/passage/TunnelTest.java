@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lattice.platform.Slack;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.platform.simulated.SimulatedProcess;
@@ -52,7 +53,8 @@ final class TunnelTest implements Tunnels.Owner {
 
     sender.setTaskCost(Duration.ofNanos(600_000));
     var _ = packetsForAThousandTurns();
-    assertThat(packetsForAThousandTurns()).isLessThan(300);
+    assertThat(packetsForAThousandTurns())
+        .isLessThan(ofSeconds(2).toNanos() / Slack.TUNNEL.mostNanos() + 10);
 
     tunnel.setLeisurely(false);
     assertThat(packetsForAThousandTurns()).isGreaterThan(900);

@@ -13,8 +13,6 @@ import org.lattice.protocol.Segment;
  */
 public final class Auditor implements Ledger.Listener {
   private static final int UNCHECKED_VERSIONS = 2048;
-  private static final double SHARE = 0.2;
-
   private final Ledger ledger;
   private final BackgroundWork background;
   private final Consumer<Command> leader;
@@ -22,7 +20,7 @@ public final class Auditor implements Ledger.Listener {
 
   public Auditor(Loop loop, Ledger ledger, Consumer<Command> leader) {
     this.ledger = ledger;
-    this.background = new BackgroundWork(loop, SHARE);
+    this.background = new BackgroundWork(loop);
     this.leader = leader;
   }
 

@@ -15,6 +15,7 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Slack;
 import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Stage;
 import org.lattice.platform.meter.Trace;
@@ -34,10 +35,8 @@ public final class Rounds {
   /** Beyond this, a commit's time is taken for a queue, however steady it is. */
   private static final long LONGEST_QUICK_COMMIT_NANOS = 80 * MILLI;
 
-  private static final int LONGEST_GAP_FACTOR = 4;
-
-  /** With less idle time than this, the gap grows in inverse proportion to it. */
-  private static final double EASY_IDLE_SHARE = 0.5;
+  /** A loop this busy hears late of a write's end, and takes its own turns for a slow disk. */
+  private static final double LATE_SHARE = 0.5;
 
   /**
    * Counts what a commit takes beyond distance. One would keep a slow disk or a shared processor
@@ -269,17 +268,15 @@ public final class Rounds {
     long risen = quickestNanos + (took - quickestNanos) / 32;
     quickestNanos = Math.min(LONGEST_QUICK_COMMIT_NANOS, Math.min(took, risen));
     // Much of a round's cost is fixed, so a machine that is busy or slow to commit gets fewer.
-    long longest = LONGEST_GAP_FACTOR * leastGapNanos;
+    long longest = Slack.ROUND.mostNanos();
     // Even the quickest commit waits for processors, so its first half gap is no distance.
     long distance = Math.max(0, quickestNanos - leastGapNanos / COMMITS_PER_GAP);
     queueingNanos += (Math.min(took - distance, longest) - queueingNanos) / 16;
-    double stretch = Math.min(LONGEST_GAP_FACTOR, EASY_IDLE_SHARE / (1 - load.share()));
-    long gap = Math.max(COMMITS_PER_GAP * queueingNanos, (long) (stretch * leastGapNanos));
+    long gap = Math.max(COMMITS_PER_GAP * queueingNanos, loop.slackNanos(Slack.ROUND));
     // A round that finds the disks busy waits for the later of two, and could have carried more.
     long disk = Math.min(log.writeNanos(), quickestNanos) * 9 / 8;
-    // A busy loop hears late of a write's end, and would take its own turns for a slow disk.
-    long most = stretch > 1 ? longest : Math.max(longest, disk);
-    gapNanos = Math.clamp(Math.max(gap, disk), leastGapNanos, most);
+    long most = load.share() > LATE_SHARE ? longest : Math.max(longest, disk);
+    gapNanos = Math.max(leastGapNanos, Math.min(Math.max(gap, disk), most));
     batcher.setGapNanos(gapNanos);
     round.callbacks().forEach(Runnable::run);
     if (wanted) {

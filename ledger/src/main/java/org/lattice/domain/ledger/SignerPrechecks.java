@@ -17,7 +17,6 @@ import org.lattice.trust.UntrustedException;
  * needs the verdicts, but a new one needs all its peers' at once, at several milliseconds each.
  */
 public final class SignerPrechecks implements Ledger.Listener {
-  private static final double SHARE = 0.05;
   private static final ByteString PREFIX = ByteString.copyFrom(Keys.SIGNER.of());
 
   private final Consumer<Signer> trusted;
@@ -28,7 +27,7 @@ public final class SignerPrechecks implements Ledger.Listener {
   public SignerPrechecks(Loop loop, Store store, Trust trust, Consumer<Signer> trusted) {
     this.trusted = trusted;
     this.trust = trust;
-    this.background = new BackgroundWork(loop, SHARE);
+    this.background = new BackgroundWork(loop);
     byte[] table = Keys.SIGNER.of();
     loop.execute(() -> store.scan(table, Keys.end(table), (_, info) -> add(Stored.wrap(info))));
   }

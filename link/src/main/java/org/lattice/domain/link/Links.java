@@ -57,7 +57,7 @@ public final class Links implements PeerChannels {
 
   private final String domain;
   private final Loop loop;
-  private final BackgroundWork background;
+  private final BackgroundWork hellos;
   private final List<RelayPort> relays;
   private final Keyring keyring;
   private final Seals seals;
@@ -128,7 +128,7 @@ public final class Links implements PeerChannels {
     this.windows = new Windows(links::size, credit);
     this.domain = keyring.own().domain();
     this.loop = loop;
-    this.background = background;
+    this.hellos = BackgroundWork.awaited(loop);
     this.relays = relays;
     this.keyring = keyring;
     this.seals = new Seals(keyring, loop.random(), loop::wallMillis);
@@ -217,7 +217,7 @@ public final class Links implements PeerChannels {
       if (waitingHellos < MOST_WAITING_HELLOS && frame.length <= LONGEST_HELLO_BYTES) {
         // A new key takes milliseconds to check, and hundreds may come at once.
         waitingHellos++;
-        background.add(
+        hellos.add(
             () -> {
               waitingHellos--;
               open(relay, from, frame).run();

@@ -17,7 +17,7 @@ final class PacketQueueTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop = scheduler.newProcess("node");
   private final PacketQueue queue =
-      new PacketQueue(loop, new BackgroundWork(loop, 0.5), List.of(), _ -> true);
+      new PacketQueue(loop, new BackgroundWork(loop), List.of(), _ -> true);
   private int handled;
 
   @Test

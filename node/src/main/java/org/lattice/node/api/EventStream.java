@@ -61,12 +61,8 @@ final class EventStream implements LocalConnection.Listener {
   record Desk(Loop loop, Worker renderer, BackgroundWork turns) {
     private static final int MOST_WAITING = 64;
 
-    /** Of the loop, for rendering large events. */
-    private static final double SHARE = 0.3;
-
     static Desk on(Loop loop) {
-      return new Desk(
-          loop, new Worker(loop, "events", MOST_WAITING), new BackgroundWork(loop, SHARE));
+      return new Desk(loop, new Worker(loop, "events", MOST_WAITING), BackgroundWork.awaited(loop));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.lattice.platform.Agenda;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.meter.Meters;
@@ -23,6 +24,7 @@ public final class SimulatedProcess implements Loop {
   private final long originNanos;
   private final Queue<Task> overdue = new ArrayDeque<>();
   private final List<Runnable> killListeners = new ArrayList<>();
+  private final Agenda agenda = new Agenda(this);
   private final Meters meters = new Meters(this::nanos);
   private @Nullable List<RuntimeException> faults;
   private long wallOffsetMillis;
@@ -41,6 +43,7 @@ public final class SimulatedProcess implements Loop {
     this.name = name;
     this.random = random;
     originNanos = random.nextLong(-(1L << 50), 1L << 50);
+    var _ = liveShare(); // It is measured from the first look.
   }
 
   @Override
@@ -90,6 +93,11 @@ public final class SimulatedProcess implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public Agenda agenda() {
+    return agenda;
   }
 
   @Override

@@ -1,0 +1,42 @@
+package org.lattice.platform;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Where an update may wait to share a cost with others, and the longest that it waits there. A loop
+ * spends this only as far as it is busy: see {@link Thrift}.
+ *
+ * <p>These add up to an update's deadline. One that crosses the relay twice waits only for its
+ * round: 15 ms. A local one also waits for a tunnel and its write: about 40. One for an audience of
+ * thousands waits about 150. On its way out of a shard it finds the tunnel free, since rounds are
+ * further apart.
+ */
+public enum Slack {
+  /** From the start of one turn of a loop to the next, so that nobody has to wake it. */
+  TURN(2),
+
+  /** From one log entry to the next. */
+  ROUND(15),
+
+  /** From one packet to the next, between a gateway and another node's copy of a hosted shard. */
+  TUNNEL(6),
+
+  /** Before a client is written an update that has crossed no relay. */
+  LOCAL_WRITE(20),
+
+  /** The same for any update to hundreds of viewers on one node. */
+  CROWD_WRITE(15),
+
+  /** The same for over a thousand. */
+  AUDIENCE_WRITE(125);
+
+  private final long mostNanos;
+
+  Slack(long mostMillis) {
+    this.mostNanos = MILLISECONDS.toNanos(mostMillis);
+  }
+
+  public long mostNanos() {
+    return mostNanos;
+  }
+}
