@@ -77,6 +77,7 @@ export class Session {
       answers,
       store,
       inboxNews: true,
+      mayOmitParticipants: true,
     });
     this.api = new HttpApi(() => this.client.nodes, credentials.token);
     this.leftEdits = new LeftEdits(this.address, this.api);

@@ -55,6 +55,8 @@ export function useParticipantList(
       const isOwner = conversation.document?.participants.get(address) === "owner";
       if (conversation.access !== "open" || (isCrowded(conversation) && !steadily && !isOwner))
         return;
+      conversation.loadParticipants();
+      if (conversation.document?.omitted) return;
       const latest = await api.participants(conversation.id).catch(throttle.retryIfPassing);
       list.value = latest ?? list.value;
       const lags =

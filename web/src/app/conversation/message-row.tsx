@@ -12,6 +12,7 @@ import { Menu } from "../ui/menu";
 import { listOfPeople } from "../ui/names";
 import { fullTime, messageTime } from "../ui/times";
 import { copyText } from "../ui/toasts";
+import { withEveryone } from "./crowds";
 import { EditedNote } from "./edited-note";
 import { isGone, type Row } from "./outline";
 import { PrivateReplyDialog } from "./private-reply-dialog";
@@ -160,7 +161,10 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
     {
       label: "Reply privately",
       icon: Lock,
-      run: () => openDialog(<PrivateReplyDialog stage={stage} message={message} />),
+      run: () =>
+        withEveryone(stage.conversation, () =>
+          openDialog(<PrivateReplyDialog stage={stage} message={message} />),
+        ),
     },
     canEdit &&
       !isSummary && {

@@ -140,6 +140,8 @@ export class Stage implements EditorHost {
   }
 
   nameOf(address: string): string {
+    // A namesake may be among those who are not listed.
+    if (this.document.omitted) return address;
     return nameAmong(address, this.document.participants.keys());
   }
 
@@ -257,6 +259,8 @@ export class Stage implements EditorHost {
     else if (edited) this.undoing.changedAside(editor.message);
     if (this.active.peek()?.editor !== editor) return;
     this.active.value = { editor, state: editor.view.state };
+    // Mentions need them.
+    if (this.canEdit()) this.conversation?.loadParticipants();
     const place = this.outline.isDraft(editor.message) ? undefined : editor.place;
     this.conversation?.moveCursor(place, edited);
   }

@@ -1,5 +1,10 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import { type Content, ContentSchema, type Unseen } from "../generated/lattice/document_pb";
+import {
+  type Content,
+  ContentSchema,
+  type Participant,
+  type Unseen,
+} from "../generated/lattice/document_pb";
 import { type Attributes, patched } from "./attributes";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
 import type { Item } from "./item-list";
@@ -32,6 +37,8 @@ export class LocalDocument {
   outlineRevision = 0;
   /** By key, another writer's last op on an attribute that an unsaved op here went on to replace. */
   readonly overruled = new Map<string, { readonly value: string }>();
+  /** Set while `participants` lacks some: how many the snapshot had, and up to which address it has all. */
+  omitted: { readonly count: number; readonly listedThrough: string } | undefined;
   private readonly byId = new Map<number, Message>();
   private readonly savedMessages: Message[] = [];
   private readonly unsavedMessages = new Set<Message>();
@@ -80,6 +87,13 @@ export class LocalDocument {
   lists(address: string): boolean {
     const op = this.unsavedByAddress.get(address);
     return op ? op.kind === "setParticipant" : this.savedSettings.participants.has(address);
+  }
+
+  /** As they are at the version that it holds. */
+  addParticipants(participants: readonly Pick<Participant, "address" | "role">[]): void {
+    for (const { address, role } of participants)
+      this.savedSettings.participants.set(address, decodeRole(role));
+    this.settingsChanged();
   }
 
   /** Whether an op on this participant, made here, has yet to come back from the host. */
@@ -158,9 +172,8 @@ export class LocalDocument {
     const { participants, attributes } = this.savedSettings;
     participants.clear();
     attributes.clear();
-    for (const { address, role } of content.participants) {
-      participants.set(address, decodeRole(role));
-    }
+    this.omitted = undefined;
+    this.addParticipants(content.participants);
     for (const { key, value } of content.attributes) attributes.set(key, value);
     this.savedSettings.level = content.level || 1;
     this.settingsChanged();
@@ -208,6 +221,7 @@ export class LocalDocument {
   withoutUnsaved(): LocalDocument {
     const document = new LocalDocument();
     document.savedSettings = new Settings(this.savedSettings);
+    document.omitted = this.omitted;
     for (const message of this.savedMessages) {
       const copy = message.withSavedItems();
       copy.deleted = message.deleted && !this.unsavedDeletions.has(message);

@@ -16,6 +16,8 @@ export interface ClientOptions extends Endpoint {
   readonly watchInbox?: boolean;
   /** As `watchInbox`, but for `inboxNews` in place of `inboxChanges`. */
   readonly inboxNews?: boolean;
+  /** Lets snapshots leave out over 1,000 participants. See `Conversation.loadParticipants`. */
+  readonly mayOmitParticipants?: boolean;
 }
 
 /** What has happened to one of the account's conversations. client.proto explains each field. */
@@ -163,6 +165,7 @@ export class Client {
       id,
       {
         address: this.options.address,
+        mayOmitParticipants: this.options.mayOmitParticipants,
         outbox: this.outbox,
         subscriptions: this.subscriptions,
         announcer: this.announcer,
@@ -244,6 +247,7 @@ export class Client {
     if (message.case === "update") conversation.receiveUpdate(message.value);
     if (message.case === "leap") conversation.receiveLeap(message.value);
     if (message.case === "cursors") conversation.receiveCursors(message.value);
+    if (message.case === "participants") conversation.receiveParticipants(message.value);
     if (message.case === "status") conversation.receiveStatus(message.value);
     if (message.case === "closed") conversation.receiveClosed(message.value);
     this.announcer.tell(conversation.changes);

@@ -33,6 +33,7 @@ export type HostStatus =
 
 export interface ConversationParts {
   readonly address: string;
+  readonly mayOmitParticipants?: boolean;
   readonly outbox: Outbox;
   readonly subscriptions: Subscriptions;
   readonly announcer: Announcer;
@@ -80,6 +81,7 @@ export class Conversation {
   private earlier = { key: "", text: "" };
   private readonly cursor = new OwnCursor(this.presence, (read) => this.sendCursor(read));
   private isPaused = false;
+  private wantsParticipants = false;
 
   constructor(
     readonly id: string,
@@ -212,6 +214,16 @@ export class Conversation {
     return waitingRolesIn(this.unsavedDeltas);
   }
 
+  /**
+   * Fetches those that `document.omitted` speaks of, now and after each later snapshot. Until then
+   * the document has this account and those who have been set since, and takes others for newcomers.
+   */
+  loadParticipants(): void {
+    if (this.wantsParticipants) return;
+    this.wantsParticipants = true;
+    this.askForParticipants();
+  }
+
   /** Shows others where this writer is. They infer moves that come with an edit. */
   moveCursor(place: Place | undefined, byEdit = false): void {
     if (samePlace(place, this.place)) return;
@@ -293,7 +305,8 @@ export class Conversation {
     return this.access === "open" && writer === this.writer.id && this.writer.awaitsBefore(number);
   }
 
-  receiveSnapshot({ version, hash, content, authorships }: wire.Snapshot): void {
+  receiveSnapshot(snapshot: wire.Snapshot): void {
+    const { version, hash, content, authorships, omittedParticipants, role } = snapshot;
     const { snapshotFor, earlierWriters } = this;
     if (!snapshotFor) return;
     this.snapshotFor = undefined;
@@ -309,6 +322,10 @@ export class Conversation {
       return;
     }
     const document = LocalDocument.load(content);
+    if (omittedParticipants > 0) {
+      document.omitted = { count: omittedParticipants, listedThrough: "" };
+      document.addParticipants([{ address: this.parts.address, role }]);
+    }
     loadAuthorships(document, authorships);
     this.head = { version: Number(version), hash: hash.slice() };
     if (!this.takeOver(document)) this.show(document);
@@ -382,6 +399,16 @@ export class Conversation {
     if (isLasting && !presence.isLasting) this.cursor.sendAfter(0);
   }
 
+  receiveParticipants({ after, participants, more }: wire.Participants): void {
+    const { document } = this;
+    if (document?.omitted?.listedThrough !== after || this.access !== "open" || this.takeover)
+      return;
+    const last = more ? participants.at(-1) : undefined;
+    document.omitted = last && { ...document.omitted, listedThrough: last.address };
+    document.addParticipants(participants);
+    this.askForParticipants();
+  }
+
   receiveStatus({ state, version, target, reason, vouched }: wire.Status): void {
     this.hasStatus = true;
     this.vouched = vouched;
@@ -441,13 +468,26 @@ export class Conversation {
   }
 
   private ask(request: Pick<OpenRequest, "version" | "hash" | "writer">): void {
+    const { mayOmitParticipants } = this.parts;
     const create = request.version === 0n && request.hash !== undefined;
     this.takeover = undefined;
     this.snapshotFor = undefined;
     this.leapFor = request.writer === undefined ? undefined : Number(request.writer);
     this.hasStatus = false;
     this.presence.doubt();
-    this.parts.subscriptions.open({ ...request, conversation: this.id, create });
+    this.parts.subscriptions.open({
+      ...request,
+      conversation: this.id,
+      create,
+      mayOmitParticipants,
+    });
+    if (request.hash) this.askForParticipants();
+  }
+
+  private askForParticipants(): void {
+    const after = this.document?.omitted?.listedThrough;
+    if (this.wantsParticipants && after !== undefined && this.access === "open")
+      this.parts.send({ case: "listParticipants", value: { conversation: this.id, after } });
   }
 
   private askForSnapshot(): void {
@@ -534,6 +574,7 @@ export class Conversation {
     this.document = document;
     this.access = "open";
     this.isRemoved = false;
+    this.askForParticipants();
     this.presence.doubt();
     this.cursor.sendAfter(0);
     this.parts.announcer.tell(this.changes);

@@ -347,6 +347,7 @@ public final class Client {
       case SNAPSHOT -> route(message.getSnapshot().getConversation(), message);
       case RESUMED -> route(message.getResumed().getConversation(), message);
       case STATUS -> route(message.getStatus().getConversation(), message);
+      case PARTICIPANTS -> route(message.getParticipants().getConversation(), message);
       case CURSORS -> route(message.getCursors().getConversation(), message);
       case CLOSED -> {
         if (subscriptions.closed(message.getClosed().getConversation())) {

@@ -25,6 +25,17 @@ public interface ConversationListener extends WriterListener {
     return false;
   }
 
+  /**
+   * Whether a snapshot may leave out the participants, if there are over 1,000. Each of a crowd
+   * then opens it as quickly as a small one. See {@link OpenConversation#loadParticipants}.
+   */
+  default boolean doesWithoutParticipants() {
+    return false;
+  }
+
+  /** Those that a snapshot left out have all been fetched. */
+  default void participantsLoaded(OpenConversation conversation) {}
+
   /** The document has leapt over some versions. {@link #updated} follows. */
   default void leapt(OpenConversation conversation) {}
 

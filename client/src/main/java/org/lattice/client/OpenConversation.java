@@ -16,9 +16,13 @@ import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
+import org.lattice.document.proto.DocumentProto.Participant;
+import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Leap;
+import org.lattice.protocol.proto.ClientProto.ListParticipants;
 import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.Participants;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Snapshot;
 import org.lattice.protocol.proto.ClientProto.Status;
@@ -63,6 +67,11 @@ public final class OpenConversation {
 
   private Status status = Status.getDefaultInstance();
   private @Nullable Presence presence;
+
+  /** The address up to which the document has the participants. Null if it has all. */
+  private @Nullable String listedThrough;
+
+  private boolean wantsParticipants;
 
   OpenConversation(Client client, String id, ConversationListener listener) {
     this.client = client;
@@ -191,6 +200,23 @@ public final class OpenConversation {
     writer.draft().seal();
   }
 
+  /**
+   * False after a snapshot that {@linkplain ConversationListener#doesWithoutParticipants left them
+   * out}. The document then has this account, and those who have been set since, and takes anyone
+   * else for a newcomer.
+   */
+  public boolean hasAllParticipants() {
+    return listedThrough == null;
+  }
+
+  /** Fetches any that are missing, now and after each later snapshot. */
+  public void loadParticipants() {
+    if (!wantsParticipants) {
+      wantsParticipants = true;
+      askForParticipants();
+    }
+  }
+
   /** Shows others this selection, which then follows edits. Message 0 means only "present". */
   public void showCursor(long message, int anchor, int head) {
     checkEditable();
@@ -257,12 +283,13 @@ public final class OpenConversation {
       open.setVersion(version).setHash(hash).setCreate(version == 0);
       open.setWriter(listener.takesLeaps() ? writer.id().id() : 0);
     } else {
-      open.setVersion(leastVersion);
+      open.setVersion(leastVersion).setMayOmitParticipants(listener.doesWithoutParticipants());
     }
     client.subscriptions().open(open);
     if (presence != null) {
       presence.renew();
     }
+    askForParticipants();
   }
 
   void disconnected() {
@@ -296,8 +323,30 @@ public final class OpenConversation {
       answered();
     } else if (isEditable() && message.hasLeap()) {
       leap(message.getLeap());
+    } else if (isEditable() && message.hasParticipants()) {
+      add(message.getParticipants());
     } else if (isEditable() && message.hasCursors()) {
       presence().receive(message.getCursors());
+    }
+  }
+
+  private void askForParticipants() {
+    if (wantsParticipants && listedThrough != null && isEditable()) {
+      client.send(
+          ClientMessage.newBuilder()
+              .setListParticipants(
+                  ListParticipants.newBuilder().setConversation(id).setAfter(listedThrough)));
+    }
+  }
+
+  private void add(Participants page) {
+    if (page.getAfter().equals(listedThrough)) {
+      document().addParticipants(page.getParticipantsList());
+      listedThrough = page.getMore() ? page.getParticipantsList().getLast().getAddress() : null;
+      askForParticipants();
+      if (listedThrough == null) {
+        listener.participantsLoaded(this);
+      }
     }
   }
 
@@ -311,6 +360,11 @@ public final class OpenConversation {
     }
     try {
       document = LocalConversation.load(client.address(), snapshot.getContent());
+      listedThrough = snapshot.getOmittedParticipants() > 0 ? "" : null;
+      if (listedThrough != null) {
+        Participant.Builder own = Participant.newBuilder().setAddress(client.address());
+        document.addParticipants(List.of(own.setRole(snapshot.getRole()).build()));
+      }
     } catch (MalformedException e) {
       throw new ProtocolViolation(id + ": " + e.getMessage());
     }
@@ -320,6 +374,7 @@ public final class OpenConversation {
     version = snapshot.getVersion();
     hash = snapshot.getHash();
     state = State.EDITABLE;
+    askForParticipants();
     answered();
     if (isEditable()) {
       listener.loaded(this);
@@ -378,7 +433,12 @@ public final class OpenConversation {
     }
     version = leap.getVersion();
     hash = leap.getHash();
+    boolean lacked = listedThrough != null;
+    listedThrough = null;
     listener.leapt(this);
+    if (lacked) {
+      listener.participantsLoaded(this);
+    }
     listener.updated(this);
   }
 

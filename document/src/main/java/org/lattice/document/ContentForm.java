@@ -21,6 +21,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import org.lattice.document.proto.DocumentProto;
 
 /** Writes a document's {@code Content} around its messages' runs, which may be encoded already. */
@@ -29,11 +30,9 @@ final class ContentForm {
 
   private ContentForm() {}
 
-  static ByteString write(Document document) {
+  static ByteString write(Document document, Map<String, Role> participants) {
     DocumentProto.Content.Builder settings = DocumentProto.Content.newBuilder();
-    document
-        .participants()
-        .forEach((address, role) -> settings.addParticipants(Ops.encode(address, role)));
+    participants.forEach((address, role) -> settings.addParticipants(Ops.encode(address, role)));
     DocumentProto.Content start =
         settings.addAllAttributes(Ops.encode(document.ownAttributes())).build();
     DocumentProto.Content end =

@@ -37,6 +37,7 @@ public final class Conversation extends Document implements Roster {
 
   private boolean asSecondRelease;
   private @Nullable ByteString content;
+  private @Nullable ByteString crowdsContent;
   private @Nullable ByteString authorships;
 
   final Participants participants = new Participants();
@@ -121,6 +122,7 @@ public final class Conversation extends Document implements Roster {
         + totals.attributeWeight()
         + writers.weight()
         + (content == null ? 0 : content.size())
+        + (crowdsContent == null ? 0 : crowdsContent.size())
         + (authorships == null ? 0 : authorships.size());
   }
 
@@ -303,6 +305,7 @@ public final class Conversation extends Document implements Roster {
     draft.commit();
     head = new Head(head.version + 1, entry.hashAfter(head.hash), entry.keyTimeMillis());
     content = null;
+    crowdsContent = null;
     authorships = null;
     long weight = weight();
     packedWeight = Math.min(packedWeight, weight);
@@ -403,6 +406,16 @@ public final class Conversation extends Document implements Roster {
       footprint.reshaped();
     }
     return content;
+  }
+
+  /** Kept until the next change. */
+  @Override
+  public ByteString contentWithoutParticipants() {
+    if (crowdsContent == null) {
+      crowdsContent = super.contentWithoutParticipants();
+      footprint.reshaped();
+    }
+    return crowdsContent;
   }
 
   /** The {@code Authorships} that go with {@link #content}. Kept until the next change. */

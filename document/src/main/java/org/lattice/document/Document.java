@@ -132,7 +132,12 @@ public abstract sealed class Document
 
   /** The canonical {@code Content}. A client's equals the server's while nothing is unsaved. */
   public ByteString content() {
-    return ContentForm.write(this);
+    return ContentForm.write(this, participants());
+  }
+
+  /** As {@link #content}, for a {@link Crowd}. */
+  public ByteString contentWithoutParticipants() {
+    return ContentForm.write(this, Map.of());
   }
 
   /** SHA-256 of {@link #content}. */

@@ -79,6 +79,13 @@ public final class LocalConversation extends Document {
     return local;
   }
 
+  /** Adds participants that the snapshot left out, as they are at the version that it holds. */
+  public void addParticipants(List<DocumentProto.Participant> participants) {
+    for (DocumentProto.Participant participant : participants) {
+      savedRoles.put(participant.getAddress(), Ops.role(participant.getRoleValue()));
+    }
+  }
+
   private void loadSettings(DocumentProto.Content in) {
     savedRoles = new SavedRoles(in.getParticipantsList());
     savedAttributes = Ops.attributes(in.getAttributesList());

@@ -3,6 +3,7 @@ package org.lattice.document;
 import com.google.common.collect.ImmutableSet;
 import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Participants {
   private static final int PARTICIPANT_BYTES = 112;
 
-  private final Map<String, Role> roles = new TreeMap<>();
+  private final NavigableMap<String, Role> roles = new TreeMap<>();
   private final Map<String, Integer> countByDomain = new TreeMap<>();
 
   /** The participants whose standing is not {@link Standing#PRESENT}. */
@@ -28,6 +29,10 @@ final class Participants {
 
   Map<String, Role> roles() {
     return Collections.unmodifiableMap(roles);
+  }
+
+  Map<String, Role> after(String address) {
+    return roles.tailMap(address, false);
   }
 
   /** Above 0, and higher after each change. */

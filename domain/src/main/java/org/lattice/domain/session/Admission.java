@@ -4,10 +4,12 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.Conversation;
+import org.lattice.document.Crowd;
 import org.lattice.document.Leap;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
@@ -31,6 +33,7 @@ import org.lattice.protocol.proto.ClientProto.Snapshot;
  */
 final class Admission {
 
+  private static final int FIRST_FORMAT = 6;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
   private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
@@ -236,7 +239,16 @@ final class Admission {
               .setVersion(document.version())
               .setHash(document.hash())
               .setAuthorships(document.authorships());
-      viewer.showDocument(Messages.encode(snapshot.build(), document.content()), document);
+      ByteString content;
+      if (omitsParticipants(viewer, document)) {
+        content = document.contentWithoutParticipants();
+        snapshot
+            .setOmittedParticipants(document.participants().size())
+            .setRole(Crowd.roleOf(document, viewer.session.address()));
+      } else {
+        content = document.content();
+      }
+      viewer.showDocument(Messages.encode(snapshot.build(), content), document);
       return;
     }
     long version = viewer.open.getVersion();
@@ -265,6 +277,13 @@ final class Admission {
       viewer.state = State.RESUMING;
       parts.inSteps(() -> resume(viewer));
     }
+  }
+
+  /** A copy of 0.5.0 could not list them. */
+  private boolean omitsParticipants(Viewer viewer, Conversation document) {
+    return viewer.open.getMayOmitParticipants()
+        && document.participants().size() > Crowd.MOST_LISTED
+        && parts.ledger().format() >= FIRST_FORMAT;
   }
 
   private void leap(Viewer viewer, Conversation document) {

@@ -187,6 +187,12 @@ final class Session {
           viewer.moved(move.cursor());
         }
       }
+      case ToShard.ListParticipants list -> {
+        Viewer viewer = viewers.get(list.conversation());
+        if (viewer != null) {
+          sessions.participantPages().ask(viewer, list.after());
+        }
+      }
       case ToShard.Open open -> open(open);
       case ToShard.Close close -> close(close.conversation());
 

@@ -39,6 +39,7 @@ public final class Sessions implements Ledger.Listener {
   private final Views views;
   private final News news;
   private final IdleResumes idleResumes;
+  private final ParticipantPages participantPages;
   private final Set<Session> all = new LinkedHashSet<>();
   private final Map<String, AccountUse> accounts = new HashMap<>();
   private boolean ended;
@@ -58,6 +59,11 @@ public final class Sessions implements Ledger.Listener {
     this.views = views;
     this.news = news;
     this.idleResumes = new IdleResumes(parts);
+    this.participantPages = new ParticipantPages(parts);
+  }
+
+  ParticipantPages participantPages() {
+    return participantPages;
   }
 
   void markRead(String address, ConversationCopy copy, long version) {

@@ -39,7 +39,7 @@ final class Viewer implements Room.Guest {
   final Session session;
   final Open open;
   private final long number;
-  private final View view;
+  final View view;
   State state = State.SYNCING;
 
   /** The least version that it may be shown first. */

@@ -19,6 +19,7 @@ import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Deferred;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
+import org.lattice.protocol.proto.ClientProto.ListParticipants;
 import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
@@ -126,6 +127,13 @@ final class Dealings {
     Opened opened = opens.get(conversation);
     if (opened != null) {
       opened.move(cursor);
+    }
+  }
+
+  void listParticipants(ListParticipants asked) {
+    Opened opened = opens.get(asked.getConversation());
+    if (opened != null && (asked.getAfter().isEmpty() || Names.isAddress(asked.getAfter()))) {
+      opened.listParticipants(asked.getAfter());
     }
   }
 

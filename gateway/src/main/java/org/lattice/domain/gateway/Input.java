@@ -194,6 +194,7 @@ final class Input implements ClientInput {
           dealings.move(cursors.getConversation(), cursors.getCursors(0));
         }
       }
+      case LIST_PARTICIPANTS -> dealings.listParticipants(message.getListParticipants());
       case WATCH_INBOX -> dealings.watchInbox(message.getWatchInbox());
       case HEAR_AGAIN -> gateway.routes().watches().hearAgain(connection, message.getHearAgain());
       case KIND_NOT_SET -> {}

@@ -38,6 +38,9 @@ final class Opened extends Chain.Link<Opened> {
   /** The client need not repeat it, so each viewer is given it, once it has been let in. */
   private @Nullable Cursor cursor;
 
+  /** Until its page has come, which one viewer after another is asked for. */
+  private @Nullable String participantsAfter;
+
   private boolean lasting;
   private boolean isAdmitted;
   private boolean owesCursor;
@@ -114,9 +117,26 @@ final class Opened extends Chain.Link<Opened> {
     }
   }
 
+  /** One page at a time, so a client gets them only as fast as it reads. */
+  void listParticipants(String after) {
+    if (participantsAfter == null) {
+      participantsAfter = after;
+      askForParticipants();
+    }
+  }
+
+  private void askForParticipants() {
+    if (isAdmitted && part != null && participantsAfter != null) {
+      part.send(new ToShard.ListParticipants(part.number, conversation(), participantsAfter));
+    }
+  }
+
   private void admit() {
-    isAdmitted = true;
-    passCursor();
+    if (!isAdmitted) {
+      isAdmitted = true;
+      passCursor();
+      askForParticipants();
+    }
   }
 
   /** Its shard no longer shows it. */
@@ -143,6 +163,8 @@ final class Opened extends Chain.Link<Opened> {
         return;
       }
       answered = true;
+    } else if (message.hasParticipants()) {
+      participantsAfter = null;
     } else if (message.hasStatus()) {
       status = message.getStatus();
     } else if (message.hasClosed()) {

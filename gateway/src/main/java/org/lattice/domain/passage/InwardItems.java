@@ -53,6 +53,8 @@ public record InwardItems(Tunnel tunnel) implements Outlet<ToShard> {
       case ToShard.Submit submit ->
           out.setConversation(submit.conversation()).setSubmit(submit.delta().bytes());
       case ToShard.Move move -> out.setConversation(move.conversation()).setMove(move.cursor());
+      case ToShard.ListParticipants list ->
+          out.setConversation(list.conversation()).setParticipantsAfter(list.after()).setRoom(0);
       case ToShard.Open open -> {
         Inward.Open.Builder asked =
             Inward.Open.newBuilder()
@@ -121,7 +123,10 @@ public record InwardItems(Tunnel tunnel) implements Outlet<ToShard> {
           new ToShard.Later(
               session, in.getLater().getMessagesList().stream().map(InwardItems::decode).toList());
       case MARK -> new ToShard.Mark(session, in.getMark());
-      case ROOM -> new ToShard.Room(session, in.getRoom());
+      case ROOM ->
+          in.hasParticipantsAfter()
+              ? new ToShard.ListParticipants(session, conversation, in.getParticipantsAfter())
+              : new ToShard.Room(session, in.getRoom());
       case WATCH, RESET, KIND_NOT_SET ->
           throw new IllegalStateException("not for a session: " + in.getKindCase());
     };

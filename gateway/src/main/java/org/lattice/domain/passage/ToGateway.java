@@ -78,7 +78,7 @@ public sealed interface ToGateway {
   /** Held, Saved, Refused or Deferred. */
   record Answer(long session, ServerMessage message) implements ForSession {}
 
-  /** Resumed, Status, Closed, or the whole list of cursors. */
+  /** Resumed, Status, Closed, Participants, or the whole list of cursors. */
   record Told(long session, String conversation, long viewer, ServerMessage message)
       implements ForSession {}
 

@@ -74,6 +74,8 @@ public sealed interface ToShard {
 
   record Move(long session, String conversation, Cursor cursor) implements OfSession {}
 
+  record ListParticipants(long session, String conversation, String after) implements OfSession {}
+
   /** To be handled between other clients' messages. The session's later ones wait behind them. */
   record Later(long session, List<OfSession> messages) implements OfSession {
     @Override

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.MalformedException;
@@ -39,6 +40,12 @@ final class History implements Download.Reader {
   private final Findings findings;
   private final Map<Long, Writer> writers = new HashMap<>();
   private final Int2LongMap wantedContent = new Int2LongOpenHashMap();
+
+  private boolean hadCrowd;
+
+  /** The same without the participants, where a snapshot may leave them out. */
+  private final Int2LongMap crowdsContent = new Int2LongOpenHashMap(0);
+
   private final Set<Integer> members = new TreeSet<>();
 
   // By version, from 0.
@@ -140,8 +147,12 @@ final class History implements Download.Reader {
   }
 
   private void keepContent(Conversation replayed) {
+    hadCrowd |= replayed.participants().size() > Crowd.MOST_LISTED;
     if (wantedContent.containsKey(replayedVersion)) {
       wantedContent.put(replayedVersion, shorten(replayed.contentHash()));
+      if (hadCrowd) {
+        crowdsContent.put(replayedVersion, shorten(Crowd.contentHash(replayed)));
+      }
     }
   }
 
@@ -175,6 +186,12 @@ final class History implements Download.Reader {
   /** For the last version and the wanted ones. True past an entry that did not replay. */
   boolean hasContent(int version, long shortHash) {
     return version > replayedVersion || wantedContent.get(version) == shortHash;
+  }
+
+  /** As {@link #hasContent}, for a client, which may lack a crowd's participants. */
+  boolean mayShow(int version, long shortHash) {
+    return hasContent(version, shortHash)
+        || (crowdsContent.containsKey(version) && crowdsContent.get(version) == shortHash);
   }
 
   boolean hasChanges(int version, int count, long fingerprintSum) {

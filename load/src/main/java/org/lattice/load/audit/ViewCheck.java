@@ -30,7 +30,7 @@ final class ViewCheck {
     agrees(
         seen,
         history.hasHash(seen.version(), seen.hash())
-            && history.hasContent(seen.version(), seen.detail()));
+            && history.mayShow(seen.version(), seen.detail()));
   }
 
   /** An update starts where the view stands. A resumption is an update of no changes. */
@@ -45,7 +45,7 @@ final class ViewCheck {
   }
 
   void finalDocument(Observation seen) {
-    agrees(seen, history.hasContent(seen.version(), seen.detail()));
+    agrees(seen, history.mayShow(seen.version(), seen.detail()));
   }
 
   void end() {

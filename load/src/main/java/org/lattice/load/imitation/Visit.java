@@ -79,7 +79,10 @@ final class Visit {
   }
 
   private void loadPeople() {
-    people = conversation.document().participants().size();
+    people =
+        conversation.hasAllParticipants()
+            ? conversation.document().participants().size()
+            : Integer.MAX_VALUE;
     namesGapNanos = FIRST_NAMES_GAP.toNanos();
     loadNames();
     if (people <= MOST_FOLLOWED_PEOPLE) {

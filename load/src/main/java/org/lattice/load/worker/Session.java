@@ -12,6 +12,7 @@ import org.lattice.client.ConversationListener;
 import org.lattice.client.Editor;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Update;
+import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.MalformedException;
 import org.lattice.load.audit.ClientObserver;
@@ -113,7 +114,10 @@ final class Session implements ClientListener {
   /** Notes a document as the run ends. */
   void ended(OpenConversation conversation) {
     Tap tap = taps.get(conversation.id());
-    ByteString contentHash = conversation.document().contentHash();
+    ByteString contentHash =
+        conversation.hasAllParticipants()
+            ? conversation.document().contentHash()
+            : Crowd.contentHash(conversation.document());
     if (tap != null) {
       tap.observer.ended(conversation.version(), contentHash);
     }

@@ -79,6 +79,7 @@ final class View implements ConversationListener {
       return;
     }
     if (typingCursor == null) {
+      conversation.loadParticipants(); // As a page does, for mentions.
       typingCursor = new TypingCursor(client.author(), conversation.document());
     }
     TypingCursor held = typingCursor;
@@ -97,6 +98,12 @@ final class View implements ConversationListener {
       lastDeltaNumber = number;
       thread.activityAt(scheduledMicros).deltas().incrementAndGet();
     }
+  }
+
+  /** A recording is for a checker that compares whole documents. */
+  @Override
+  public boolean doesWithoutParticipants() {
+    return thread.recording == null;
   }
 
   @Override
