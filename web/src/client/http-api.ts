@@ -14,6 +14,8 @@ const ANSWER_TIMEOUT_MS = 15_000;
 const BODY_PAUSE_MS = 30_000;
 /** A proxy gives the other two for a node that is down. */
 const TRY_ANOTHER_NODE = [502, 503, 504];
+/** If so many say that they are unavailable, the rest would too. */
+const MOST_UNAVAILABLE = 3;
 const FILE_WAIT_S = 5;
 const CHECK_MS = 1000;
 const SECRET_BYTES = 24;
@@ -189,6 +191,8 @@ export class HttpError extends Error {
   constructor(
     readonly status: number,
     message: string,
+    /** How long the server asks to be left alone. */
+    readonly retryAfterMs = 0,
   ) {
     super(message);
   }
@@ -531,11 +535,13 @@ export class HttpApi {
   /** Goes on to the next node when one is down or not ready. */
   private async call(path: string, call: Call = {}): Promise<Response> {
     let error = new HttpError(0, "Your server cannot be reached.");
+    let unavailable = 0;
     for (const node of this.nodes()) {
       const response = await this.fetchFrom(node, path, call).catch(() => undefined);
       if (response && (response.ok || response.status === call.alsoFine)) return response;
       if (response) error = await errorOf(response);
       if (response && !TRY_ANOTHER_NODE.includes(response.status)) break;
+      if (response?.status === 503 && ++unavailable === MOST_UNAVAILABLE) break;
     }
     throw error;
   }
@@ -552,13 +558,13 @@ export class HttpApi {
     if (call.idempotencyKey) headers.set("Idempotency-Key", call.idempotencyKey);
     const abort = new AbortController();
     const [inUse] = this.nodes();
-    let [heardMs, allowedMs] = [Date.now(), ANSWER_TIMEOUT_MS];
+    let [heardMs, allowedMs] = [performance.now(), ANSWER_TIMEOUT_MS];
     // The socket's heartbeats find a dead node long before a request would time out.
     const timer = setInterval(() => {
       const abandoned = node === inUse && this.nodes()[0] !== inUse;
-      if (Date.now() - heardMs >= (abandoned ? CHECK_MS : allowedMs)) abort.abort();
+      if (performance.now() - heardMs >= (abandoned ? CHECK_MS : allowedMs)) abort.abort();
     }, CHECK_MS);
-    const heard = () => ([heardMs, allowedMs] = [Date.now(), BODY_PAUSE_MS]);
+    const heard = () => ([heardMs, allowedMs] = [performance.now(), BODY_PAUSE_MS]);
     try {
       const body = call.body && JSON.stringify(call.body);
       const response = await (call.send?.(url, headers, abort.signal, heard) ??
@@ -585,5 +591,6 @@ export class HttpApi {
 async function errorOf(response: Response): Promise<HttpError> {
   const body = (await response.json().catch(() => ({}))) as { message?: string };
   const message = body.message ?? `Your server answered with status ${response.status}.`;
-  return new HttpError(response.status, message);
+  const retryAfterMs = 1000 * (Number(response.headers.get("Retry-After")) || 0);
+  return new HttpError(response.status, message, retryAfterMs);
 }

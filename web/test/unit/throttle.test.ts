@@ -23,6 +23,18 @@ test("a failure that may pass is retried ever more rarely, until it has", async 
   expect(runsMs).toEqual([0, 600, 1700, 3800, 7900, 16_000, 26_100, 36_200]);
 });
 
+test("a server that asks for a longer pause gets it", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const task = vi.fn(async () => {
+    await Promise.reject(new HttpError(429, "No.", 30_000)).catch(throttle.retryIfPassing);
+  });
+  const throttle: Throttle = new Throttle(100, task);
+  throttle.request();
+  await vi.advanceTimersByTimeAsync(59_000);
+  expect(task).toHaveBeenCalledTimes(2);
+});
+
 test("a refusal is final", async () => {
   const { runsMs } = failingWith(404);
   await vi.advanceTimersByTimeAsync(600_000);

@@ -113,6 +113,9 @@ export class Session {
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
+    // A hidden tab's next try may be a minute away.
+    const retryIfShown = () => document.hidden || this.client.retryNow();
+    document.addEventListener("visibilitychange", retryIfShown, { signal });
     // The server does not announce a new name.
     addEventListener("focus", () => this.profileLoads.request(), { signal });
     document.addEventListener("visibilitychange", () => this.inboxPace.reconsider(), { signal });

@@ -1,12 +1,11 @@
 import type { Conversation, InboxNews, LocalDocument } from "../../client";
 import type { Inbox } from "../account/inbox";
-import { Backoff } from "../ui/backoff";
+import { Backoff, RETRY_GAPS } from "../ui/backoff";
 import { isPassing } from "../ui/explanations";
 
 export const MARK_GAPS = { firstMs: 1500, longestMs: 30_000 };
 /** A mark on the socket that has not been confirmed by then is sent again as a call. */
 const CONFIRMATION_MS = 15_000;
-const RETRY_MS = 1500;
 
 /**
  * Gets what has been seen of a conversation to the server. The first and last marks of a visit are
@@ -18,6 +17,7 @@ export class ReadMark {
   private confirmed = 0;
   private isWatching = false;
   private readonly backoff = new Backoff(MARK_GAPS);
+  private readonly retries = new Backoff(RETRY_GAPS);
   private gap: ReturnType<typeof setTimeout> | undefined;
   private doubt: ReturnType<typeof setTimeout> | undefined;
 
@@ -93,7 +93,7 @@ export class ReadMark {
       this.confirmed = Math.max(this.confirmed, seen);
     } catch (error) {
       // Also once the conversation has been left, since it was read all the same.
-      if (isPassing(error)) this.doubt ??= setTimeout(() => void this.call(), RETRY_MS);
+      if (isPassing(error)) this.doubt ??= setTimeout(() => void this.call(), this.retries.next());
     }
   }
 }

@@ -4,6 +4,7 @@ import { useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import { type Choices, type Conversation, HttpError } from "../../client";
 import type { Session } from "../account/session";
 import { parseParent, type Route } from "../shell/route";
+import { Backoff, RETRY_GAPS } from "../ui/backoff";
 import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { followEntry } from "./own-entry";
@@ -77,6 +78,7 @@ export function useStartingPoint(
 /** Undefined if the server has not said. */
 async function findUnread(stage: Stage, { id, version }: Conversation): Promise<Found | undefined> {
   const { inbox } = stage.session;
+  const retries = new Backoff(RETRY_GAPS);
   for (;;) {
     try {
       const readVersion = version === 0 ? undefined : await inbox.unreadAfter(id, version);
@@ -93,7 +95,7 @@ async function findUnread(stage: Stage, { id, version }: Conversation): Promise<
       return found;
     } catch (error) {
       if (!isPassing(error) || !stage.list) return undefined;
-      await new Promise((resolve) => setTimeout(resolve, ASK_AGAIN_MS));
+      await new Promise((resolve) => setTimeout(resolve, retries.next()));
     }
   }
 }

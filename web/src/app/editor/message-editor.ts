@@ -431,7 +431,7 @@ export class MessageEditor {
       const { head } = this.place;
       const isComposed = this.view.composing || tr.getMeta("composition") !== undefined;
       const pauseMs = isComposed && this.hasComposed ? Infinity : UNDO_PAUSE_MS;
-      const goesOn = typing && Date.now() - typing.timeMs < pauseMs && typing.caret === head;
+      const goesOn = typing && performance.now() - typing.timeMs < pauseMs && typing.caret === head;
       this.hasComposed = isComposed;
       // An inline reply's first key has already put an anchor in another message.
       const earlier = edits.effects.length;
@@ -447,7 +447,7 @@ export class MessageEditor {
       // The key that replaces a selection is the first of what is typed there.
       const inserts = effects.filter(({ kind }) => kind === "insert");
       const isKey = inserts.length === 1 && inserts.every((it) => it.items.length === 1);
-      this.typing = (isTyping || isKey) && !isRule(tr) ? { timeMs: Date.now(), caret } : undefined;
+      this.typing = (isTyping || isKey) && !isRule(tr) ? { timeMs: performance.now(), caret } : undefined;
       const link = effects.find((it) => it.kind === "format" && it.patch.has("link"));
       if (followed) this.linked = link?.items[0];
       if (wasWhole) this.wholeRevision = this.message.revision;

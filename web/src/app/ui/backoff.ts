@@ -1,3 +1,6 @@
+/** For a call that has failed. */
+export const RETRY_GAPS = { firstMs: 1000, longestMs: 10_000 };
+
 /** The gaps between repeats of something. They double while it goes on, and start afresh after a lull. */
 export class Backoff {
   private gapMs = 0;

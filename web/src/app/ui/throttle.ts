@@ -1,3 +1,4 @@
+import { HttpError } from "../../client";
 import { isPassing } from "./explanations";
 
 const FIRST_PAUSE_MS = 500;
@@ -30,6 +31,7 @@ export class Throttle {
   /** For the task's failed calls. If the failure may pass, it runs again, ever more rarely. */
   readonly retryIfPassing = (error: unknown): undefined => {
     this.failed ||= isPassing(error);
+    if (error instanceof HttpError) this.pauseMs = Math.max(this.pauseMs, error.retryAfterMs);
   };
 
   cancel(): void {
