@@ -25,6 +25,7 @@ import { Menu } from "../ui/menu";
 import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
 import { absencesIn, isPresent } from "./absences";
+import { withEveryone } from "./crowds";
 import { HereNow } from "./here-now";
 import { isGone, plainText } from "./outline";
 import { PeopleDialog, peopleOf } from "./people-dialog";
@@ -40,6 +41,8 @@ import { OriginBanner } from "./origin-banner";
 import { SuccessorDialog } from "./successor-dialog";
 
 const SUMMARY_CHARS = 400;
+const ROUGHLY = new Intl.NumberFormat("en", { notation: "compact" });
+
 const EXTENSIONS: Readonly<Record<ExportFormat, string>> = {
   markdown: "md",
   html: "html",
@@ -58,7 +61,9 @@ export function BackLink() {
 export function Header({ stage, conversation }: { stage: Stage; conversation: Conversation }) {
   useLive(conversation);
   const session = useSession();
-  const people = peopleOf(conversation);
+  const { omitted } = conversation.document ?? {};
+  // Only the whole list can follow who comes and goes.
+  const people = omitted ? ROUGHLY.format(omitted.count) : peopleOf(conversation).size;
   const isOpen = conversation.access === "open";
   const choices = useChoices(session, conversation.id);
   const exportAs = (format: ExportFormat) => () =>
@@ -94,13 +99,16 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
     isOpen && {
       label: "Continue in a new conversation",
       icon: CopyPlus,
-      run: () => openDialog(<SuccessorDialog conversation={conversation} />),
+      run: () =>
+        withEveryone(conversation, () =>
+          openDialog(<SuccessorDialog conversation={conversation} />),
+        ),
     },
     isOpen && {
       label: "Leave conversation",
       icon: LogOut,
       danger: true,
-      run: () => leave(session, conversation),
+      run: () => withEveryone(conversation, () => leave(session, conversation)),
     },
   ];
   return (
@@ -117,10 +125,12 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
       <button
         class="button"
         title="People"
-        aria-label={`People: ${people.size}`}
-        onClick={() => openDialog(<PeopleDialog conversation={conversation} />)}
+        aria-label={`People: ${people}`}
+        onClick={() =>
+          withEveryone(conversation, () => openDialog(<PeopleDialog conversation={conversation} />))
+        }
       >
-        {conversation.canEdit ? <UserPlus /> : <Users />} {people.size}
+        {conversation.canEdit ? <UserPlus /> : <Users />} {people}
       </button>
       <IconButton
         icon={playBack.icon}

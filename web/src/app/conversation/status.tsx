@@ -8,6 +8,7 @@ import { HeldItems, SetAside } from "../shell/held-dialog";
 import { RefusedItem } from "../shell/refused-dialog";
 import { sentence } from "../ui/explanations";
 import { absencesIn, describeAbsence, useParticipantList } from "./absences";
+import { withEveryone } from "./crowds";
 import { useLive } from "./use-changes";
 import { openDialog } from "../ui/dialog";
 import { SuccessorDialog } from "./successor-dialog";
@@ -56,7 +57,11 @@ export function Notices({ conversation }: { conversation: Conversation }) {
   const offer = access === "open" && !successor && (
     <button
       class="button"
-      onClick={() => openDialog(<SuccessorDialog conversation={conversation} />)}
+      onClick={() =>
+        withEveryone(conversation, () =>
+          openDialog(<SuccessorDialog conversation={conversation} />),
+        )
+      }
     >
       Continue on your own server
     </button>

@@ -447,7 +447,8 @@ export class MessageEditor {
       // The key that replaces a selection is the first of what is typed there.
       const inserts = effects.filter(({ kind }) => kind === "insert");
       const isKey = inserts.length === 1 && inserts.every((it) => it.items.length === 1);
-      this.typing = (isTyping || isKey) && !isRule(tr) ? { timeMs: performance.now(), caret } : undefined;
+      this.typing =
+        (isTyping || isKey) && !isRule(tr) ? { timeMs: performance.now(), caret } : undefined;
       const link = effects.find((it) => it.kind === "format" && it.patch.has("link"));
       if (followed) this.linked = link?.items[0];
       if (wasWhole) this.wholeRevision = this.message.revision;
