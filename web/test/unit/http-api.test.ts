@@ -31,7 +31,10 @@ function dripping(text: string, ends: boolean) {
 }
 
 beforeEach(
-  () => void vi.useFakeTimers({ toFake: ["Date", "setTimeout", "setInterval", "clearInterval"] }),
+  () =>
+    void vi.useFakeTimers({
+      toFake: ["performance", "setTimeout", "setInterval", "clearInterval"],
+    }),
 );
 
 afterEach(() => {
