@@ -1,22 +1,23 @@
 package org.lattice.platform.meter;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
  * What the logic on one loop counts and times. A meter is made when it is first named, lasts as
  * long as the loop, and appears in {@code /metrics} and the load tool's report without more ado.
- * Names are constants in snake case. Nothing decides anything by a meter.
+ * Names are constants in snake case. Any thread may name one, since a shard is equipped on another
+ * than the loop that it will share. Nothing decides anything by a meter.
  */
 public final class Meters {
   private final LongSupplier clock;
   private final Trace trace;
-  private final Map<String, Stage> stages = new LinkedHashMap<>();
-  private final Map<String, QueueMeter> queues = new LinkedHashMap<>();
-  private final Map<String, Counter> counters = new LinkedHashMap<>();
+  private final Map<String, Stage> stages = new ConcurrentHashMap<>();
+  private final Map<String, QueueMeter> queues = new ConcurrentHashMap<>();
+  private final Map<String, Counter> counters = new ConcurrentHashMap<>();
 
   /** {@code clock} gives nanoseconds. */
   public Meters(LongSupplier clock) {
@@ -35,8 +36,7 @@ public final class Meters {
   public Stage stage(String name) {
     Stage stage = stages.get(name);
     if (stage == null) {
-      stage = new Stage(clock);
-      stages.put(name, stage);
+      stage = stages.computeIfAbsent(name, _ -> new Stage(clock));
     }
     return stage;
   }
@@ -64,14 +64,14 @@ public final class Meters {
   }
 
   public Map<String, Stage> stages() {
-    return Collections.unmodifiableMap(stages);
+    return ImmutableSortedMap.copyOf(stages);
   }
 
   public Map<String, QueueMeter> queues() {
-    return Collections.unmodifiableMap(queues);
+    return ImmutableSortedMap.copyOf(queues);
   }
 
   public Map<String, Counter> counters() {
-    return Collections.unmodifiableMap(counters);
+    return ImmutableSortedMap.copyOf(counters);
   }
 }
