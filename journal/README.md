@@ -112,6 +112,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Access after a restore: one rule that fails closed](access-after-a-restore.md) | |
 | [New conversations during a recovery](work-during-a-recovery.md) | |
 | [Backups of what has changed](backups-of-changes.md) | |
+| [Hiding the past from those who are added](newcomers.md) | |
 
 ## Failover
 
@@ -221,6 +222,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 |---|---|
 | [Building and launching](launching.md) | |
 | [Letting an operator see trouble](seeing-trouble.md) | |
+| [Named operators, an audit log, and readable exports](audit-and-discovery.md) | |
 
 ## Testing, measuring and the code
 
@@ -248,7 +250,6 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Runs on one-core and four-core machines](runs-on-small-machines.md) | Why the p99 is high: [one-core-tail](one-core-tail.md). |
 | [Putting Lattice beside its peers](peer-comparison.md) | A stale return no longer sends every change: [leaps](leaps.md). |
 | [Packages that depend one way, and plain names](packages-one-way.md) | |
-| [Hiding the past from those who are added](newcomers.md) | |
 
 ## Bugs
 

@@ -50,6 +50,12 @@ groups:
       - alert: LatticeUpgradeUnfinished
         expr: max by (job) (lattice_upgrading) > 0
         for: 7d
+      # For a backup each day. It also fires for a domain that has never had one.
+      - alert: LatticeBackupOld
+        expr: >
+          time() - max by (job) (lattice_backup_timestamp_seconds) > 26 * 3600
+          unless max by (job) (lattice_upgrading) > 0
+        for: 1h
       - alert: LatticeCertificateExpiring
         expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400
       # Compaction may need the size of the store again.

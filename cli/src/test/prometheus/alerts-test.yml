@@ -74,3 +74,14 @@ tests:
           - { labels: '{alertname="LatticeSplitStalled"}', value: 1 }
           - { labels: '{alertname="LatticeMoveStalled"}', value: 1 }
           - { labels: '{alertname="LatticeDrainStalled"}', value: 1 }
+  - name: a backup is missed after 26 hours, whichever node knows of the last
+    interval: 1m
+    input_series:
+      - { series: 'lattice_backup_timestamp_seconds{job="daily", instance="a"}', values: 0x1440 86400x400 }
+      - { series: 'lattice_backup_timestamp_seconds{job="daily", instance="b"}', values: 0x1840 }
+      - { series: 'lattice_backup_timestamp_seconds{job="late", instance="c"}', values: 600x1840 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertname="LatticeBackupOld", alertstate="firing"})
+        eval_time: 30h
+        exp_samples:
+          - { labels: '{job="late"}', value: 1 }

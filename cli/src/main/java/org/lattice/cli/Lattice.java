@@ -7,12 +7,14 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import org.lattice.cli.operate.AccountsCommand;
 import org.lattice.cli.operate.BackupCommand;
+import org.lattice.cli.operate.DiscoverCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
 import org.lattice.cli.operate.FoundCommand;
 import org.lattice.cli.operate.MayStopCommand;
 import org.lattice.cli.operate.NodesCommand;
+import org.lattice.cli.operate.OperatorsCommand;
 import org.lattice.cli.operate.ProceedWithoutCommand;
 import org.lattice.cli.operate.ReplaceNodeCommand;
 import org.lattice.cli.operate.RestoreCommand;
@@ -50,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       FoundCommand.class,
       StatusCommand.class,
       AccountsCommand.class,
+      OperatorsCommand.class,
       NodesCommand.class,
       SplitCommand.class,
       BackupCommand.class,
@@ -61,6 +64,7 @@ import picocli.CommandLine.ScopeType;
       FinishUpgradeCommand.class,
       ResumeCommand.class,
       ExportCommand.class,
+      DiscoverCommand.class,
       BenchCommand.class,
       ReplayCommand.class,
       PeersCommand.class,

@@ -3,6 +3,7 @@ package org.lattice.cli;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -291,20 +293,64 @@ class AdminAccessTest extends OperationsFixture {
     http("DELETE", "/v1/tokens/" + id, token, "");
     signOut(token);
 
-    assertThat(Files.readString(process(2).log()))
-        .doesNotContain(token)
+    String signIn = AccountTokens.idOf(token);
+    assertThat(Files.readString(process(2).log())).doesNotContain(token).doesNotContain("\nforged");
+    assertThat(audited(2))
         .contains(
-            "127.0.0.1 admin called POST /admin/accounts\n",
-            "admin added or changed logged (password)",
-            "admin got an error from POST /admin/accounts/logged?forged/disable",
-            "was refused GET /admin/backup",
-            "192.0.2.5 gave a wrong password for logged",
-            "192.0.2.6 gave a wrong password for an unknown account",
-            "logged signed in",
-            "logged changed their password",
-            "logged made token " + id,
-            "logged revoked token " + id,
-            "logged signed out");
+            "admin_call 127.0.0.1 admin POST /admin/accounts",
+            "accounts_set 127.0.0.1 admin [{account:logged,password:true,token:false}]",
+            "admin_error 127.0.0.1 admin POST /admin/accounts/logged\\nforged/disable",
+            "secret_refused 127.0.0.1 GET /admin/backup",
+            "sign_in_refused 192.0.2.5 password wrong password logged",
+            "sign_in_refused 192.0.2.6 password unknown account",
+            "sign_in 127.0.0.1 logged password " + signIn,
+            "password_changed 127.0.0.1 logged",
+            "token_made 127.0.0.1 logged " + signIn + " " + id,
+            "token_revoked 127.0.0.1 logged " + signIn + " " + id,
+            "sign_out 127.0.0.1 logged " + signIn);
+  }
+
+  @Test
+  void anOperatorHasANameUntilTheyAreRemoved() throws Exception {
+    Path file = dir.resolve("dana.secret");
+    on(2, "operators", "add", "dana", file).succeeds();
+    String secret = Files.readString(file).strip();
+    Path list = alpha.nodes().getLast().config().paths().operators();
+    assertThat(on(2, "operators", "add", "dana", dir.resolve("x")).fails()).contains("already");
+    assertThat(on(2, "operators", "add", "admin", dir.resolve("x")).fails()).contains("not admin");
+    assertThat(on(2, "operators", "add", "erin", file).fails()).contains("exists already");
+    assertThat(on(2, "operators", "list").succeeds()).isEqualTo("dana\n");
+    assertThat(Files.readString(list)).doesNotContain(secret);
+
+    assertThat(http("GET", "/admin/accounts?limit=1", secret, "").statusCode()).isEqualTo(200);
+    assertThat(audited(2)).contains("admin_call 127.0.0.1 dana GET /admin/accounts {limit:1}");
+    String digest = Files.readString(list).strip().replace("dana ", "");
+    assertThat(http("GET", "/admin/status", digest, "").statusCode()).isEqualTo(401);
+
+    Files.writeString(list, "\uFEFF# On call\r\n\r\ndana\t" + digest + "\r\n");
+    assertThat(http("GET", "/admin/status", secret, "").statusCode()).isEqualTo(200);
+    on(2, "operators", "remove", "dana").succeeds();
+    assertThat(http("GET", "/admin/status", secret, "").statusCode()).isEqualTo(401);
+    assertThat(on(2, "operators", "remove", "dana").fails()).contains("no operator dana");
+  }
+
+  @Test
+  void everyNodeReportsWhenTheLastBackupWasTaken() throws Exception {
+    long before = InstantSource.system().instant().getEpochSecond();
+    on(2, "backup", dir.resolve("noted")).succeeds();
+
+    for (LocalNode node : alpha.nodes()) {
+      await()
+          .atMost(User.PATIENCE)
+          .until(
+              () ->
+                  node.admin()
+                      .metrics()
+                      .lines()
+                      .filter(line -> line.startsWith("lattice_backup_timestamp_seconds "))
+                      .anyMatch(line -> Double.parseDouble(line.replaceAll(".* ", "")) >= before));
+    }
+    assertThat(audited(2)).contains("backup 127.0.0.1 admin true");
   }
 
   @Test

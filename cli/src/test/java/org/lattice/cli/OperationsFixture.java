@@ -1,5 +1,6 @@
 package org.lattice.cli;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -26,6 +27,7 @@ import org.lattice.node.launch.LocalDomain;
 import org.lattice.node.launch.LocalFederation;
 import org.lattice.node.launch.LocalNode;
 import org.lattice.node.launch.ManagedProcess;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Two domains of real processes, a user on each, and ways to call them. */
 @Timeout(300)
@@ -122,6 +124,20 @@ abstract class OperationsFixture {
 
   static String passwordIn(Run run) {
     return run.succeeds().lines().findFirst().orElseThrow().replace("Password: ", "");
+  }
+
+  /** Each line of a node's audit log, as its values without the time, the domain and the node. */
+  static List<String> audited(int node) throws IOException {
+    return Files.readAllLines(process(node).log()).stream()
+        .filter(line -> line.startsWith("{\"audit\""))
+        .map(line -> (ObjectNode) Json.MAPPER.readTree(line))
+        .map(
+            line ->
+                line.remove(List.of("time", "domain", "node"))
+                    .valueStream()
+                    .map(value -> value.toString().replace("\"", ""))
+                    .collect(joining(" ")))
+        .toList();
   }
 
   static String adminSecret() throws IOException {

@@ -3,6 +3,7 @@ package org.lattice.document;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -114,6 +115,15 @@ public record Attachment(String digest, String name, long size, String type) {
   /** Whether it claims to be a picture of a kind that holds no script. */
   public boolean isPicture() {
     return PICTURES.contains(type);
+  }
+
+  /** Where it is in an export. A name that no file system would take loses its start. */
+  public String path() {
+    String end = name;
+    while (Utf8.encodedLength(end) > LONGEST_NAME) {
+      end = end.substring(end.offsetByCodePoints(0, 1));
+    }
+    return "files/" + digest + "/" + end;
   }
 
   /** For plain text. */

@@ -50,7 +50,13 @@ public record NodeConfig(
   public record Member(URI url, InetSocketAddress address) {}
 
   /** Where the node's files are. */
-  public record Paths(Path data, Path keys, Path adminSecret, @Nullable Path metricsSecret) {}
+  public record Paths(
+      Path data,
+      Path keys,
+      Path adminSecret,
+      Path operators,
+      @Nullable Path metricsSecret,
+      @Nullable Path auditLog) {}
 
   /**
    * This node's own sockets.
@@ -104,7 +110,9 @@ public record NodeConfig(
                 file.path("data"),
                 file.path("keys", "keys"),
                 file.path("admin_secret", "admin.secret"),
-                file.has("metrics_secret") ? file.path("metrics_secret") : null),
+                file.path("operators", "operators"),
+                file.has("metrics_secret") ? file.path("metrics_secret") : null,
+                file.has("audit_log") ? file.path("audit_log") : null),
             readListening(file.table("listen"), self, tls),
             file.has("sign_on") ? SignOnConfig.read(file.table("sign_on"), domain) : null,
             Scim.read(file.table("scim")),

@@ -67,7 +67,7 @@ abstract class DomainCommand implements Callable<Integer> {
     List<Integer> nodes = new ArrayList<>(config.members().keySet());
     Collections.rotate(nodes, -nodes.indexOf(config.index()));
     for (int number : nodes) {
-      AdminClient node = AdminClient.of(config, number);
+      AdminClient node = AdminClient.asOperator(config, number);
       try {
         node.requireReady();
         return node;
@@ -77,7 +77,7 @@ abstract class DomainCommand implements Callable<Integer> {
     }
     Optional<URI> other = new DomainNodes(config).ask().fittest();
     if (other.isPresent()) {
-      return AdminClient.of(config, config.index()).at(other.get());
+      return AdminClient.asOperator(config, config.index()).at(other.get());
     }
     throw new UnservedException(
         "no node of " + config.domain() + " is serving this command:" + causes);

@@ -24,7 +24,7 @@ final class DomainNodes {
 
   DomainNodes(NodeConfig config) throws IOException {
     this.config = config;
-    this.client = AdminClient.of(config, config.index());
+    this.client = AdminClient.asOperator(config, config.index());
     config.members().forEach((node, member) -> urls.put(node, member.url()));
     // The nodes of the configuration may be down or gone, and so name nobody.
     if (Files.isReadable(config.paths().data())) {

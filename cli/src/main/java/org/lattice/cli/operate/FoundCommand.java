@@ -29,7 +29,7 @@ public final class FoundCommand extends DomainCommand {
     if (config.index() >= ShardMap.SEATS) {
       throw new IOException("a domain is founded on node 0, 1 or 2");
     }
-    boolean founded = tell(AdminClient.of(config, config.index()));
+    boolean founded = tell(AdminClient.asOperator(config, config.index()));
     out()
         .println(
             config.domain() + (founded ? " is founded." : " exists already, so nothing was done."));

@@ -52,7 +52,7 @@ public final class ProceedWithoutCommand extends DomainCommand {
                   + " repeat this with --yes")
               .formatted(lost, lost));
     }
-    tell(AdminClient.of(config, config.index()), answers);
+    tell(AdminClient.asOperator(config, config.index()), answers);
     out()
         .printf(
             "Proceeding without node %d once both others run; lattice status shows when."

@@ -161,8 +161,15 @@ public final class Inspector {
 
   /** The conversations held, in order of id. Only an empty page means the end. */
   public CompletableFuture<List<Head>> heads(String after, int limit) {
+    return heads(after, limit, null);
+  }
+
+  /** For one of this domain's addresses, it may leave out those that it was never added to. */
+  public CompletableFuture<List<Head>> heads(String after, int limit, @Nullable String person) {
     int most = Math.clamp(limit, 1, MOST_HEADS);
-    HeadsQuestion question = HeadsQuestion.newBuilder().setAfter(after).setLimit(most).build();
+    String address = person != null && Names.isAt(person, domain.settings().domain()) ? person : "";
+    HeadsQuestion question =
+        HeadsQuestion.newBuilder().setAfter(after).setLimit(most).setAddress(address).build();
     return domain
         .call(
             services -> {
@@ -188,11 +195,12 @@ public final class Inspector {
     String[] last = {question.getAfter()};
     return domain.readInSteps(
         (services, result) -> {
+          Ledger ledger = services.ledger();
+          int wanted = Math.min(most - heads.getHeadsCount(), HEADS_PER_STEP);
           List<String> ids =
-              services
-                  .ledger()
-                  .cache()
-                  .ids("", last[0], Math.min(most - heads.getHeadsCount(), HEADS_PER_STEP));
+              question.getAddress().isEmpty()
+                  ? ledger.cache().ids("", last[0], wanted)
+                  : invited(ledger, question.getAddress(), last[0], wanted);
           ids.stream()
               .map(id -> head(services, id))
               .filter(head -> head.version() > 0)
@@ -209,6 +217,18 @@ public final class Inspector {
             last[0] = ids.getLast();
           }
         });
+  }
+
+  private static List<String> invited(Ledger ledger, String address, String after, int most) {
+    List<String> ids = new ArrayList<>();
+    byte[] prefix = Keys.INBOX.of(address);
+    ledger
+        .store()
+        .scan(
+            Keys.next(Keys.INBOX.of(address, after)),
+            Keys.end(prefix),
+            (key, _) -> ids.add(Keys.name(key, prefix.length)) && ids.size() < most);
+    return ids;
   }
 
   /**

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,8 @@ import org.lattice.replication.log.StoreFormat;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
+  private static final int FORMAT_THAT_NOTES_BACKUPS = 6;
+
   private final DomainAccess domain;
 
   public Operator(DomainAccess domain) {
@@ -61,6 +64,23 @@ public final class Operator {
    */
   public void flushRest() {
     requireNonNull(domain.services()).ledger().cache().flushAll();
+  }
+
+  /** At the root. Until the upgrade is finished, nothing is noted. */
+  public CompletableFuture<Void> noteBackup(long takenMillis) {
+    Row row = Stored.put(Keys.BACKED_UP.of(), Stored.wrap(Longs.toByteArray(takenMillis)));
+    return domain.call(
+        services ->
+            services.ledger().format() < FORMAT_THAT_NOTES_BACKUPS
+                ? CompletableFuture.completedFuture(null)
+                : services.leadership().request(Stored.write(row)));
+  }
+
+  /** As far as this node's copy of the root knows, and otherwise 0. */
+  public long lastBackupMillis() {
+    Services services = domain.services();
+    byte[] row = services == null ? null : services.ledger().store().get(Keys.BACKED_UP.of());
+    return row == null ? 0 : Longs.fromByteArray(row);
   }
 
   /**

@@ -135,6 +135,8 @@ public enum Keys {
   JOINED(0x91, Owner.CONVERSATION),
   /** Conversation: nothing if its past is hidden from those who join, and 1 if it is shared. */
   HISTORY_CHOICE(0x92, Owner.CONVERSATION),
+  /** No parts: when the last backup that a node sent whole was taken, in milliseconds. */
+  BACKED_UP(0x93, Owner.ROOT),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

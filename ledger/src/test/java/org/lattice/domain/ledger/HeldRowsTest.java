@@ -34,6 +34,7 @@ class HeldRowsTest {
           Keys.RESOURCE_BY,
           Keys.GROUP_MEMBER,
           Keys.NAME_WORD,
+          Keys.BACKED_UP,
           Keys.ACCOUNT_CHANGE);
   private static final Set<Keys> IN_EVERY_SHARD =
       Set.of(

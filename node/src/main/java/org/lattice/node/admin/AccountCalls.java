@@ -19,16 +19,15 @@ import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountLists;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
-import org.lattice.node.session.AccessLog;
 import org.lattice.node.session.PasswordHasher;
 
 /** The admin API's calls about accounts and their tokens. */
 final class AccountCalls {
-  private static final int NAMES_A_LINE = 200;
 
   /** Without {@code keep_tokens}, tokens end only with a password that differs. */
   private static final long UNLESS_CHANGED = -1;
@@ -72,19 +71,19 @@ final class AccountCalls {
     Set<String> disabled = Set.copyOf(left.disabled());
     Set<String> ended =
         Sets.union(Set.copyOf(left.endedTokens()), Set.copyOf(left.unknownTokens()));
-    List<String> names =
+    record Changed(String account, boolean password, boolean token) {}
+    List<Changed> all =
         given.stream()
             .filter(account -> !disabled.contains(account.name()))
             .map(
                 account ->
-                    account.name()
-                        + (account.password() == null ? "" : " (password)")
-                        + (account.token() == null || ended.contains(account.name())
-                            ? ""
-                            : " (token)"))
+                    new Changed(
+                        account.name(),
+                        account.password() != null,
+                        account.token() != null && !ended.contains(account.name())))
             .toList();
-    for (List<String> line : Lists.partition(names, NAMES_A_LINE)) {
-      AccessLog.record(request, "admin added or changed " + String.join(", ", line));
+    for (List<Changed> line : Lists.partition(all, Admin.ITEMS_A_LINE)) {
+      request.audit(Event.ACCOUNTS_SET).with("accounts", line).write();
     }
   }
 
@@ -222,8 +221,11 @@ final class AccountCalls {
         .thenApply(
             token -> {
               String id = AccountTokens.idOf(token);
-              AccessLog.record(
-                  request, "admin made token " + id + " for " + request.parameter("name"));
+              request
+                  .audit(Event.TOKEN_MADE)
+                  .with("account", request.parameter("name"))
+                  .with("token", id)
+                  .write();
               return Response.json(new Admin.IssuedToken(id, token, limits.hookPath(token)));
             });
   }

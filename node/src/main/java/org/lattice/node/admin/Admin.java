@@ -9,6 +9,9 @@ public final class Admin {
   /** The most accounts, conversations or ranges in one request or page. */
   public static final int MAX_BATCH = 2000;
 
+  /** In the audit log, since collectors cut long lines. */
+  static final int ITEMS_A_LINE = 50;
+
   private Admin() {}
 
   /** False if the domain had been founded before. */

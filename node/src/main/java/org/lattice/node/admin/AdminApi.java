@@ -1,10 +1,7 @@
 package org.lattice.node.admin;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Json;
 import org.lattice.node.http.Response;
@@ -34,11 +31,12 @@ public final class AdminApi {
     var control = new ControlCalls(node);
     var splits = new SplitCalls(node);
     var members = new MemberCalls(node);
-    var secret = new SecretFile(node.config().paths().adminSecret());
-    var backup = new BackupCall(node, secret);
+    var operators = Guard.Keyholders.ofAdminApi(node.config().paths());
+    var backup = new BackupCall(node, operators);
+    var discovery = new DiscoveryCalls(node, operators);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
-    new AdminApi(router, new Guard(node.loop(), List.of(secret)))
+    new AdminApi(router, new Guard(node.loop(), operators))
         .addAnywhere("GET", "/admin/status", _ -> problems.status().thenApply(Response::json))
         .add("GET", "/admin/accounts", accounts::list, "after", "limit")
         .add("POST", "/admin/accounts", accounts::put, "keep_tokens", "new_tokens", "exempt")
@@ -61,12 +59,15 @@ public final class AdminApi {
         .add("POST", "/admin/links", links::put, "remove_passwords")
         .add("GET", "/admin/doubts", accounts::doubts, "after")
         .add("POST", "/admin/dismiss-doubts", accounts::dismissDoubts)
-        .add("GET", "/admin/heads", conversations::page, "after", "limit")
+        .add("GET", "/admin/heads", conversations::page, "after", "limit", "person")
         .addAnywhere("POST", "/admin/heads", conversations::heads)
         .addAnywhere("POST", "/admin/inspect", conversations::inspect)
         .addAnywhere("POST", "/admin/history", conversations::history)
         .addAnywhere("GET", "/admin/content", conversations::content, "conversation")
         .addAnywhere("GET", "/admin/export", conversations::export, "conversation")
+        .addAnywhere(
+            "GET", "/admin/record", discovery::record, "conversation", "person", "from", "to")
+        .addAnywhere("GET", "/admin/file", discovery::file, "conversation", "digest")
         .add("GET", "/admin/backup", backup, "since")
         .add("POST", "/admin/backup", backup)
         .addAnywhere("POST", "/admin/found", _ -> control.found())
@@ -84,18 +85,12 @@ public final class AdminApi {
         .addAnywhere("POST", "/admin/cut", _ -> control.setCut(true))
         .addAnywhere("POST", "/admin/heal", _ -> control.setCut(false));
 
-    Guard metrics = guardWith(node, node.config().paths().metricsSecret());
+    Guard metrics =
+        new Guard(node.loop(), operators.and("metrics", node.config().paths().metricsSecret()));
     router.addAnywhere("GET", "/metrics", metrics.protect(new Metrics(node, problems)));
-    Guard scim = guardWith(node, node.config().scim().secret());
+    Guard scim = new Guard(node.loop(), operators.and("scim", node.config().scim().secret()));
     ScimApi.addTo(router, scim::protect, node.loop(), node.domain(), node.config());
     Json.prepare(NodeStatus.class, Admin.NewAccount[].class, HttpException.Problem.class);
-  }
-
-  /** Takes the admin secret, and another if there is one. */
-  private static Guard guardWith(Machinery node, @Nullable Path other) throws IOException {
-    Stream<Path> files =
-        Stream.concat(Stream.of(node.config().paths().adminSecret()), Stream.ofNullable(other));
-    return new Guard(node.loop(), files.map(SecretFile::new).toList());
   }
 
   /** A call that needs the root. The secret is that of the node which it came to. */

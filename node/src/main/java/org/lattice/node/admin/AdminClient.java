@@ -16,6 +16,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ import org.apache.hc.core5.http.MalformedChunkCodingException;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.Doubts;
 import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountTokens;
@@ -67,6 +69,9 @@ import tools.jackson.databind.JsonNode;
  * is answered from that node's own state.
  */
 public final class AdminClient {
+  /** In the environment: the file with an operator's own secret. */
+  public static final String SECRET_FILE = "LATTICE_SECRET_FILE";
+
   /** A node reads 4,096 bytes of a request's first line. */
   private static final int MOST_QUERY_BYTES = 4060;
 
@@ -89,7 +94,23 @@ public final class AdminClient {
 
   /** Reaches any node of the domain that a configuration describes. */
   public static AdminClient of(NodeConfig config, int node) throws IOException {
-    String secret = new SecretFile(config.paths().adminSecret()).read();
+    return of(config, node, config.paths().adminSecret());
+  }
+
+  /** The same, with the operator's own secret if the environment names one. */
+  public static AdminClient asOperator(NodeConfig config, int node) throws IOException {
+    String own = System.getenv(SECRET_FILE);
+    if (own != null && !own.isEmpty()) {
+      return of(config, node, Path.of(own));
+    }
+    if (!Guard.needsAdminSecret(config.paths())) {
+      throw new IOException("name the file with your own secret in " + SECRET_FILE);
+    }
+    return of(config, node);
+  }
+
+  private static AdminClient of(NodeConfig config, int node, Path secretFile) throws IOException {
+    String secret = new SecretFile(secretFile).read();
     var connections = PoolingHttpClientConnectionManagerBuilder.create();
     if (config.listening().tls()) {
       connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(ClientTls.forJdk(config)));
@@ -242,7 +263,13 @@ public final class AdminClient {
 
   /** A page of every conversation's head, in order. Start after the empty string. */
   public List<Head> heads(String after, int limit) throws IOException {
-    String path = "/admin/heads?after=" + encode(after) + "&limit=" + limit;
+    return heads(after, limit, null);
+  }
+
+  /** The same, but it may leave out those in which the person never took part. */
+  public List<Head> heads(String after, int limit, @Nullable String person) throws IOException {
+    String path =
+        "/admin/heads?after=" + encode(after) + "&limit=" + limit + query("person", person);
     return List.of(read(request(path), Head[].class));
   }
 
@@ -278,6 +305,25 @@ public final class AdminClient {
     download(response, out, ExportPages::transfer);
     Header state = response.getFirstHeader("Lattice-Status");
     return state == null ? "unknown" : state.getValue();
+  }
+
+  /** Which of a domain's conversations are wanted, and which part of each. */
+  public record Scope(@Nullable String person, @Nullable String from, @Nullable String to) {}
+
+  /** Writes a conversation as readable JSON, or nothing if the scope has none of it. */
+  public void record(String conversation, Scope scope, OutputStream out) throws IOException {
+    String path =
+        "/admin/record?conversation="
+            + encode(conversation)
+            + query("person", scope.person())
+            + query("from", scope.from())
+            + query("to", scope.to());
+    download(execute(request(path)), out, InputStream::transferTo);
+  }
+
+  public void file(String conversation, String digest, OutputStream out) throws IOException {
+    String path = "/admin/file?conversation=" + encode(conversation) + query("digest", digest);
+    download(execute(request(path)), out, InputStream::transferTo);
   }
 
   /** Writes a backup of the whole domain. Unless this returns, what was written is not one. */
@@ -495,6 +541,10 @@ public final class AdminClient {
 
   private static String accountPath(String name) {
     return "/admin/accounts/" + encode(name);
+  }
+
+  private static String query(String name, @Nullable String value) {
+    return value == null ? "" : "&" + name + "=" + encode(value);
   }
 
   private static String encode(String value) {

@@ -6,7 +6,6 @@ import com.google.common.base.Throwables;
 import com.google.common.io.CountingOutputStream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Base64;
@@ -17,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.backup.DomainBackup;
 import org.lattice.domain.proto.BackupProto.Moment;
 import org.lattice.node.BackupFile;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.BlockingBody;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -31,11 +31,11 @@ final class BackupCall implements Router.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(BackupCall.class);
 
   private final Machinery node;
-  private final SecretFile secret;
+  private final Guard.Keyholders operators;
   private boolean running;
 
-  BackupCall(Machinery node, SecretFile secret) {
-    this.secret = secret;
+  BackupCall(Machinery node, Guard.Keyholders operators) {
+    this.operators = operators;
     this.node = node;
   }
 
@@ -50,7 +50,7 @@ final class BackupCall implements Router.Handler {
               }
               refuseIfRunning();
               return Response.stream(
-                  "application/octet-stream", stream -> start(backup, stream, request.bearer()));
+                  "application/octet-stream", stream -> start(backup, stream, request));
             });
   }
 
@@ -71,13 +71,15 @@ final class BackupCall implements Router.Handler {
   }
 
   /** Some turns after the answer's head was decided. */
-  private void start(DomainBackup backup, ResponseStream stream, String bearer) {
+  private void start(DomainBackup backup, ResponseStream stream, Request request) {
     if (running) {
       backup.close();
       stream.abort();
       return;
     }
-    OutputStream body = whileValid(bearer, new BlockingBody(node.loop(), stream));
+    OutputStream body =
+        operators.whileValid(request.bearer(), new BlockingBody(node.loop(), stream));
+    long takenMillis = node.loop().wallMillis();
     LongConsumer length =
         stream.holdForLength() ? bytes -> node.loop().execute(() -> stream.setLength(bytes)) : null;
     running = true;
@@ -87,22 +89,26 @@ final class BackupCall implements Router.Handler {
         .start(
             () -> {
               boolean whole = write(backup, length, body);
+              request.audit(Event.BACKUP).with("whole", whole).write();
+              if (whole) {
+                node.loop().execute(() -> note(takenMillis));
+              }
               node.loop().execute(backup::close);
               node.loop().execute(() -> running = false);
               node.loop().execute(whole ? stream::end : stream::abort);
             });
   }
 
-  private OutputStream whileValid(String bearer, OutputStream body) {
-    return new FilterOutputStream(body) {
-      @Override
-      public void write(byte[] bytes, int offset, int length) throws IOException {
-        if (!secret.matches(bearer)) {
-          throw new IOException("the admin secret has been replaced");
-        }
-        out.write(bytes, offset, length);
-      }
-    };
+  private void note(long takenMillis) {
+    var _ =
+        node.domain()
+            .operator()
+            .noteBackup(takenMillis)
+            .exceptionally(
+                failure -> {
+                  LOG.warn("The backup's time was not noted: {}", failure.getMessage());
+                  return null;
+                });
   }
 
   /** If its {@code length} is wanted, the backup is read twice. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,8 @@ import org.lattice.domain.service.Services;
 import org.lattice.node.admin.Admin.Checked;
 import org.lattice.node.admin.Admin.History;
 import org.lattice.node.admin.Admin.Range;
+import org.lattice.node.http.AuditLog;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -59,7 +62,7 @@ final class ConversationCalls {
         .root()
         .domain()
         .inspector()
-        .heads(request.query("after", ""), limit)
+        .heads(request.query("after", ""), limit, DiscoveryCalls.person(request))
         .thenCompose(worker::json);
   }
 
@@ -98,9 +101,14 @@ final class ConversationCalls {
 
   CompletableFuture<Response> history(Request request) {
     long start = loop.nanos();
+    List<Range> asked = Batches.read(request, Range[].class);
+    for (List<Range> line : Lists.partition(asked, Admin.ITEMS_A_LINE)) {
+      List<String> ids = line.stream().map(range -> AuditLog.cut(range.conversation())).toList();
+      request.audit(Event.EXPORT).with("format", "entries").with("conversations", ids).write();
+    }
     return byShard(
             request,
-            Batches.read(request, Range[].class),
+            asked,
             Range::conversation,
             History[].class,
             ranges ->
@@ -115,13 +123,25 @@ final class ConversationCalls {
 
   CompletableFuture<Response> content(Request request) {
     return aside(
-        request.query("conversation"),
-        at -> Response.bytes("application/x-protobuf", at.document().content().toByteArray()));
+            request.query("conversation"),
+            at -> Response.bytes("application/x-protobuf", at.document().content().toByteArray()))
+        .thenApply(response -> exported(request, "content", response));
   }
 
   CompletableFuture<Response> export(Request request) {
     String id = request.query("conversation");
-    return loops.holding(id, copy -> export(copy, id));
+    return loops
+        .holding(id, copy -> export(copy, id))
+        .thenApply(response -> exported(request, "history", response));
+  }
+
+  static Response exported(Request request, String format, Response response) {
+    request
+        .audit(Event.EXPORT)
+        .with("conversation", request.query("conversation"))
+        .with("format", format)
+        .write();
+    return response;
   }
 
   private static CompletableFuture<Response> export(Shards.Copy copy, String id) {
@@ -139,7 +159,7 @@ final class ConversationCalls {
    * Of the copy, once it is as fresh as a participant's read would make it. A host is asked only by
    * a node that serves, and in the name of someone who takes part.
    */
-  private static CompletableFuture<String> state(Domain domain, String id) {
+  static CompletableFuture<String> state(Domain domain, String id) {
     Ledger ledger = services(domain).ledger();
     ConversationCopy copy = ledger.conversation(id);
     Optional<String> reader =

@@ -2,37 +2,80 @@ package org.lattice.node.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.util.List;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.http.AuditLog;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.NoCopyException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
 import org.lattice.node.http.Worker;
-import org.lattice.node.session.AccessLog;
 import org.lattice.platform.Loop;
 
 /** Lets only the bearers of certain secrets reach a handler. */
 final class Guard {
   private static final int MOST_WAITING = 4096;
-  private static final int MOST_LOGGED_LENGTH = 300;
+  private static final int MOST_LOGGED_PARAMETERS = 16;
 
-  private final List<SecretFile> secrets;
+  private final Keyholders keyholders;
   private final Worker reader;
-  private final AccessLog log;
 
-  /** Throws if a secret cannot be used now. */
-  Guard(Loop loop, List<SecretFile> secrets) throws IOException {
-    for (SecretFile secret : secrets) {
-      secret.read();
+  /** Reads files, so it is called off the loop. One that cannot be used names nobody. */
+  interface Keyholders {
+    @Nullable String nameOf(String secret);
+
+    /** The admin secret may be left out once operators have names. */
+    static Keyholders ofAdminApi(NodeConfig.Paths paths) throws IOException {
+      Operators named = new Operators(paths.operators());
+      SecretFile shared = new SecretFile(paths.adminSecret());
+      if (needsAdminSecret(paths)) {
+        shared.read();
+      }
+      return secret -> shared.matches(secret) ? "admin" : named.nameOf(secret);
     }
-    this.secrets = secrets;
+
+    /** A long download breaks off once its secret is withdrawn. */
+    default OutputStream whileValid(String secret, OutputStream body) {
+      return new FilterOutputStream(body) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          if (nameOf(secret) == null) {
+            throw new IOException("the admin secret has been replaced");
+          }
+          out.write(bytes, offset, length);
+        }
+      };
+    }
+
+    /** Throws if that file cannot be used now. */
+    default Keyholders and(String name, @Nullable Path file) throws IOException {
+      if (file == null) {
+        return this;
+      }
+      SecretFile other = new SecretFile(file);
+      other.read();
+      return secret -> other.matches(secret) ? name : nameOf(secret);
+    }
+  }
+
+  Guard(Loop loop, Keyholders keyholders) {
+    this.keyholders = keyholders;
     this.reader = new Worker(loop, "secrets", MOST_WAITING);
-    this.log = new AccessLog(loop::nanos);
+  }
+
+  static boolean needsAdminSecret(NodeConfig.Paths paths) throws IOException {
+    return Files.exists(paths.adminSecret()) || new Operators(paths.operators()).read().isEmpty();
   }
 
   /** Logs only the calls that it refuses. */
@@ -46,10 +89,10 @@ final class Guard {
                 .whenComplete(
                     (_, refusal) -> {
                       if (refusal != null) {
-                        log.refused(request, "was refused " + describe(request));
+                        line(request, Event.SECRET_REFUSED).write();
                       }
                     })
-                .thenRun(request::markAsOperators)
+                .thenAccept(request::markAsOperators)
                 .thenCompose(_ -> handler.handle(request));
   }
 
@@ -58,16 +101,24 @@ final class Guard {
     return protect(request -> logged(request, handler));
   }
 
-  private boolean check(String given) {
-    if (secrets.stream().noneMatch(secret -> secret.matches(given))) {
+  private String check(String given) {
+    String name = keyholders.nameOf(given);
+    if (name == null) {
       throw HttpException.unauthorized("That is not this node's secret.");
     }
-    return true;
+    return name;
   }
 
   /** The line comes first, so that a call that takes effect has one even if the node then dies. */
   private static CompletableFuture<Response> logged(Request request, Router.Handler handler) {
-    AccessLog.record(request, "admin called " + describe(request));
+    Map<String, String> query = new TreeMap<>();
+    request.queryNames().stream()
+        .limit(MOST_LOGGED_PARAMETERS)
+        .forEach(name -> query.put(AuditLog.cut(name), AuditLog.cut(request.query(name))));
+    line(request, Event.ADMIN_CALL)
+        .with("query", query.isEmpty() ? null : query)
+        .with("passed_on", request.isOperatorsFromSibling() ? true : null)
+        .write();
     return completedFuture(request)
         .thenCompose(handler::handle)
         .whenComplete(
@@ -75,13 +126,12 @@ final class Guard {
               if (failure != null
                   && !(Throwables.getRootCause(failure) instanceof NoCopyException)) {
                 // Not the message, which may quote the request's body.
-                AccessLog.record(request, "admin got an error from " + describe(request));
+                line(request, Event.ADMIN_ERROR).write();
               }
             });
   }
 
-  private static String describe(Request request) {
-    String target = (request.path() + " " + request.query("conversation", "")).strip();
-    return request.method() + " " + Ascii.truncate(target, MOST_LOGGED_LENGTH, "...");
+  private static AuditLog.Line line(Request request, Event event) {
+    return request.audit(event).with("method", request.method()).with("path", request.path());
   }
 }

@@ -1,19 +1,17 @@
 package org.lattice.node.admin;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.joining;
-
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.Domain;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.admin.SignOns;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
-import org.lattice.node.session.AccessLog;
 import org.lattice.node.signon.SignOnConfig;
 
 /** The admin API's call that links accounts to the people whom the provider knows. */
@@ -42,10 +40,8 @@ record LinkCalls(Domain domain, @Nullable SignOnConfig config, Worker worker) {
   }
 
   private static void log(Request request, List<Admin.Link> links) {
-    AccessLog.record(
-        request,
-        links.stream()
-            .map(link -> link.name() + " to " + requireNonNullElse(link.subject(), "nobody"))
-            .collect(joining(", ", "admin linked ", "")));
+    for (List<Admin.Link> line : Lists.partition(links, Admin.ITEMS_A_LINE)) {
+      request.audit(Event.ACCOUNTS_LINKED).with("links", line).write();
+    }
   }
 }

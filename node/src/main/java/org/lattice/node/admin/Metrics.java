@@ -73,6 +73,10 @@ final class Metrics implements Router.Handler {
   private CompletableFuture<Response> respond(NodeStatus status, List<Work> work) {
     MetricsPage page = new MetricsPage();
     addDomain(page, status);
+    page.add(
+        "lattice_backup_timestamp_seconds",
+        "When the last backup was taken. 0 if none was, or this node has no copy of the root.",
+        node.domain().operator().lastBackupMillis() / 1000);
     addShards(page, status.shards(), work);
     node.placement().addTo(page, node.config().index());
     addLoop(page, node.loop());

@@ -18,14 +18,18 @@ final class SecretWatch {
   private volatile List<Problem> problems = List.of();
 
   private interface Reading {
-    String read() throws IOException;
+    Object read() throws IOException;
   }
 
   private record Secret(String name, Reading reading) {}
 
   SecretWatch(NodeConfig config, Loop loop) {
     reader = new Worker(loop, "secret-watch", 1);
-    add("the admin secret", config.paths().adminSecret());
+    NodeConfig.Paths paths = config.paths();
+    secrets.add(new Secret("the file of operators", new Operators(paths.operators())::read));
+    SecretFile admin = new SecretFile(paths.adminSecret());
+    secrets.add(
+        new Secret("the admin secret", () -> Guard.needsAdminSecret(paths) ? admin.read() : ""));
     add("the metrics secret", config.paths().metricsSecret());
     add("the SCIM secret", config.scim().secret());
     SignOnConfig signOn = config.signOn();

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
-import com.google.common.base.Utf8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -79,15 +78,6 @@ final class Archive implements Pieces {
     begin("conversation.html", UnsafeByteOperations.unsafeWrap(page));
   }
 
-  /** Where a file is in the archive. A name that no file system would take loses its start. */
-  static String pathOf(Attachment file) {
-    String name = file.name();
-    while (Utf8.encodedLength(name) > Attachment.LONGEST_NAME) {
-      name = name.substring(name.offsetByCodePoints(0, 1));
-    }
-    return "files/" + file.digest() + "/" + name;
-  }
-
   @Override
   public CompletableFuture<ByteString> next() {
     if (made.size() > 0 || entry == null) {
@@ -120,7 +110,7 @@ final class Archive implements Pieces {
   }
 
   private CompletableFuture<Boolean> beginIfThere(Attachment file) {
-    String path = pathOf(file);
+    String path = file.path();
     return source
         .apply(file)
         .thenApply(

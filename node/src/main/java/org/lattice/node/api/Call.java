@@ -11,10 +11,12 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Shards;
+import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
+import org.lattice.node.http.AuditLog;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -89,6 +91,15 @@ record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ti
   boolean gathers() {
     Services services = domain().services();
     return errand.conversation() == null && services != null && !services.gathering().isAlone();
+  }
+
+  /** Begins a line of the audit log, with the account and the token that called. */
+  AuditLog.Line audit(AuditLog.Event event) {
+    return request()
+        .audit(event)
+        .with("account", account.name())
+        .with("by_token", AccountTokens.idOf(request().bearer()))
+        .with("conversation", errand.conversation());
   }
 
   Reads reads() {

@@ -15,6 +15,7 @@ import org.lattice.document.Attachment;
 import org.lattice.domain.files.Pieces;
 import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.ResponseStream;
@@ -58,8 +59,14 @@ final class FileCalls {
 
   static CompletableFuture<Response> read(Call call) {
     long wait = call.request().number("wait", 0, MOST_WAIT_SECONDS, USUAL_WAIT_SECONDS);
+    String digest = call.request().parameter("digest");
     return access(call)
-        .find(call.request().parameter("digest"), SECONDS.toNanos(wait))
+        .find(digest, SECONDS.toNanos(wait))
+        .thenApply(
+            file -> {
+              call.audit(Event.DOWNLOAD).with("digest", digest).write();
+              return file;
+            })
         .thenApply(
             file ->
                 Response.stream(BYTES, call.server().loop(), out -> pass(pieces(call, file), out))

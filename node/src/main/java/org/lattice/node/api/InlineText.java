@@ -136,7 +136,7 @@ final class InlineText {
       String link = link(span.attributes());
       Attachment file = Attachment.of(span.attributes());
       if (file != null) {
-        link = FileCalls.ESCAPER.escape(Archive.pathOf(file));
+        link = FileCalls.ESCAPER.escape(file.path());
         if (file.isPicture()) {
           styles.add(PICTURE);
         }

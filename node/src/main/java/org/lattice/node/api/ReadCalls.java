@@ -24,6 +24,7 @@ import org.lattice.domain.program.Reads;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.session.Messages;
 import org.lattice.node.admin.HistoryExport;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Worker;
@@ -171,8 +172,19 @@ final class ReadCalls {
   }
 
   static CompletableFuture<Response> export(Call call, Supplier<CopyStatus> copy) {
+    String format = call.request().query("format", "markdown");
+    return export(call, copy, format)
+        .thenApply(
+            response -> {
+              call.audit(Event.EXPORT).with("format", format).write();
+              return response;
+            });
+  }
+
+  private static CompletableFuture<Response> export(
+      Call call, Supplier<CopyStatus> copy, String format) {
     String conversation = call.conversation();
-    return switch (call.request().query("format", "markdown")) {
+    return switch (format) {
       case "markdown" ->
           render(
               call,

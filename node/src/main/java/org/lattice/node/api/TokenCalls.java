@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
-import org.lattice.node.session.AccessLog;
 
 /** An account's own tokens. */
 final class TokenCalls {
@@ -76,7 +76,7 @@ final class TokenCalls {
         .thenApply(
             token -> {
               String id = AccountTokens.idOf(token);
-              AccessLog.record(call.request(), call.account().name() + " made token " + id);
+              call.audit(Event.TOKEN_MADE).with("token", id).write();
               return Response.json(201, new Issued(id, label, token, limits.hookPath(token)));
             });
   }
@@ -93,7 +93,7 @@ final class TokenCalls {
               if (!found) {
                 throw HttpException.notFound("You have no token with this id.");
               }
-              AccessLog.record(call.request(), call.account().name() + " revoked token " + id);
+              call.audit(Event.TOKEN_REVOKED).with("token", id).write();
               return Response.empty(204);
             });
   }

@@ -182,7 +182,7 @@ final class Transcript {
       return span;
     }
     if (linked != null && CharMatcher.is(ANCHOR).matchesAllOf(span.text())) {
-      linked.put(Archive.pathOf(file), file);
+      linked.put(file.path(), file);
       return new Span(file.name(), span.attributes());
     }
     return new Span(

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,8 @@ public final class Request {
   private final String path;
   private final Map<String, List<String>> query;
   private Map<String, String> parameters = Map.of();
-  private volatile boolean operator;
+  private volatile @Nullable String operator;
+  private @Nullable AuditLog audit;
   private TokenUse use = TokenUse.CREDENTIALS;
   private volatile long arrivedNanos = System.nanoTime();
   private int hops;
@@ -165,9 +167,14 @@ public final class Request {
   }
 
   /** It is answered, however long that takes and however full the node is. */
-  public void markAsOperators() {
-    operator = true;
+  public void markAsOperators(String name) {
+    operator = name;
     caller.markAsOperator();
+  }
+
+  /** Begins a line of the audit log, with who made this request and from where. */
+  public AuditLog.Line audit(AuditLog.Event event) {
+    return Objects.requireNonNull(audit).line(event, source, operator);
   }
 
   /**
@@ -182,7 +189,7 @@ public final class Request {
 
   /** Whether another node has passed it on, and has checked the admin secret. */
   public boolean isOperatorsFromSibling() {
-    return operator && hops > 0;
+    return operator != null && hops > 0;
   }
 
   /** What the node that passed it on had worked out. See {@link NoCopyException}. */
@@ -235,6 +242,10 @@ public final class Request {
         throw HttpException.badRequest("This call has no query parameter " + name + ".");
       }
     }
+  }
+
+  public Set<String> queryNames() {
+    return query.keySet();
   }
 
   public String query(String name) {
@@ -350,7 +361,9 @@ public final class Request {
             passed.getStreamed() ? pieces : null,
             InetAddress.ofLiteral(passed.getSource()),
             caller);
-    request.operator = passed.getOperator();
+    if (passed.getOperator()) {
+      request.operator = passed.hasOperatorName() ? passed.getOperatorName() : "admin";
+    }
     request.hops = passed.getHops();
     request.findings = passed.getFindingsList();
     return request;
@@ -363,7 +376,8 @@ public final class Request {
         .addAllHeaders(HeaderLines.of(head.headers()))
         .setBody(UnsafeByteOperations.unsafeWrap(body))
         .setSource(NetUtil.bytesToIpAddress(source.getAddress()))
-        .setOperator(operator)
+        .setOperator(operator != null)
+        .setOperatorName(Objects.requireNonNullElse(operator, ""))
         .setStreamed(pieces != null)
         .setHops(hops + 1);
   }
@@ -374,7 +388,8 @@ public final class Request {
     }
   }
 
-  void bind(Map<String, String> matched) {
+  void bind(Map<String, String> matched, AuditLog log) {
+    audit = log;
     parameters = matched;
   }
 

@@ -16,13 +16,15 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
   private final List<Route> streamed = new ArrayList<>();
   private final Proxies proxies;
+  private final AuditLog audit;
   private @Nullable Forwarding forwarding;
 
   public Router() {
-    this(Proxies.LOOPBACK);
+    this(Proxies.LOOPBACK, new AuditLog("", 0, null));
   }
 
-  public Router(Proxies proxies) {
+  public Router(Proxies proxies, AuditLog audit) {
+    this.audit = audit;
     this.proxies = proxies;
   }
 
@@ -116,7 +118,7 @@ public final class Router {
         continue;
       }
       if (route.method().equals(method)) {
-        request.bind(parameters);
+        request.bind(parameters, audit);
         return route.handler().handle(request);
       }
       if (!route.isWildcard()) {

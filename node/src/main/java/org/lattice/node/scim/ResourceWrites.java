@@ -14,9 +14,9 @@ import org.lattice.domain.admin.Provisioning.Resource;
 import org.lattice.domain.proto.LedgerProto.Identity;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.node.Secrets;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
-import org.lattice.node.session.AccessLog;
 import org.lattice.platform.Loop;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -56,7 +56,7 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
               if (!found) {
                 throw reads.missing();
               }
-              AccessLog.record(request, "provisioning deleted " + kind.title + " " + id);
+              request.audit(Event.DEPROVISIONED).with("kind", kind.title).with("id", id).write();
               return Response.empty(204);
             });
   }
@@ -158,10 +158,12 @@ record ResourceWrites(Kind kind, ResourceReads reads, Loop loop, @Nullable Strin
 
   private void log(Request request, Resource resource) {
     ResourceRow row = resource.row();
-    AccessLog.record(
-        request,
-        "provisioning set %s %s, %s%s"
-            .formatted(
-                kind.title, row.getId(), row.getName(), resource.active() ? "" : ", disabled"));
+    request
+        .audit(Event.PROVISIONED)
+        .with("kind", kind.title)
+        .with("id", row.getId())
+        .with("name", row.getName())
+        .with("active", resource.active())
+        .write();
   }
 }

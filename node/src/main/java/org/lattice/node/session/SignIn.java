@@ -16,6 +16,8 @@ import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.text.Spellings;
+import org.lattice.node.http.AuditLog;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
@@ -35,7 +37,6 @@ public final class SignIn {
   private final PasswordHasher passwords;
   private final Attempts attempts;
   private final PasswordChecks checks;
-  private final AccessLog log;
   private final Bearers bearers;
 
   private record Credentials(String name, String password, @Nullable String secret) {}
@@ -52,7 +53,6 @@ public final class SignIn {
     this.attempts = new Attempts(loop::nanos);
     this.checks = new PasswordChecks(loop);
     this.bearers = new Bearers(loop, domain);
-    this.log = new AccessLog(loop::nanos);
   }
 
   public Bearers bearers() {
@@ -88,8 +88,12 @@ public final class SignIn {
                 accounts.tokens().issue(account, AccountTokens.SIGN_IN, credentials.secret()))
         .thenApply(
             token -> {
-              AccessLog.record(
-                  request, name + " signed in, with token " + AccountTokens.idOf(token));
+              request
+                  .audit(Event.SIGN_IN)
+                  .with("account", name)
+                  .with("by", "password")
+                  .with("token", AccountTokens.idOf(token))
+                  .write();
               return Response.json(new SignedIn(token, name + suffix));
             });
   }
@@ -106,7 +110,11 @@ public final class SignIn {
                     .revoke(account.name(), id)
                     .thenRun(
                         () ->
-                            AccessLog.record(request, account.name() + " signed out token " + id)))
+                            request
+                                .audit(Event.SIGN_OUT)
+                                .with("account", account.name())
+                                .with("token", id)
+                                .write()))
         .thenApply(_ -> Response.empty(204));
   }
 
@@ -178,7 +186,7 @@ public final class SignIn {
               if (!changed) {
                 return requireOvertaken(given, request);
               }
-              AccessLog.record(request, checked.name() + " changed their password");
+              request.audit(Event.PASSWORD_CHANGED).with("account", checked.name()).write();
               return completedFuture(null);
             });
   }
@@ -229,8 +237,9 @@ public final class SignIn {
                       attempts.remember(name, source);
                     } else {
                       // An unknown name may be a password, typed into the wrong field.
-                      String whose = account.isPresent() ? name : "an unknown account";
-                      log.refused(request, "gave a wrong password for " + whose);
+                      refusal(request, account.isPresent() ? "wrong password" : "unknown account")
+                          .with("account", account.isPresent() ? name : null)
+                          .write();
                     }
                   });
         });
@@ -240,9 +249,13 @@ public final class SignIn {
     try {
       attempt.run();
     } catch (HttpException tooMany) {
-      log.refused(request, "was refused a try at a password, after too many wrong ones");
+      refusal(request, "too many wrong passwords").write();
       throw tooMany;
     }
+  }
+
+  private static AuditLog.Line refusal(Request request, String reason) {
+    return request.audit(Event.SIGN_IN_REFUSED).with("by", "password").with("reason", reason);
   }
 
   /** Not 401, which would tell the caller that its token is no good. */

@@ -26,11 +26,11 @@ import org.lattice.domain.admin.SignOns;
 import org.lattice.domain.text.PersonNames;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.Secrets;
+import org.lattice.node.http.AuditLog.Event;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.http.Router;
-import org.lattice.node.session.AccessLog;
 import org.lattice.node.session.SignIn;
 import org.lattice.platform.Loop;
 import org.slf4j.Logger;
@@ -49,7 +49,6 @@ public final class SignOn {
   private final Supplier<List<URI>> nodes;
   private final Provider provider;
   private final SignOns signOns;
-  private final AccessLog log;
   private final Multiset<InetAddress> asking = HashMultiset.create();
   private long quietUntilNanos;
 
@@ -73,7 +72,6 @@ public final class SignOn {
     this.config = config;
     this.provider = new Provider(config);
     this.signOns = new SignOns(domain);
-    this.log = new AccessLog(loop::nanos);
     this.quietUntilNanos = loop.nanos();
   }
 
@@ -145,18 +143,23 @@ public final class SignOn {
                 throw explain(request, failure);
               }
               String name = Tokens.name(Tokens.key(token));
-              AccessLog.record(
-                  request,
-                  name
-                      + " signed in through the provider, with token "
-                      + AccountTokens.idOf(token));
+              request
+                  .audit(Event.SIGN_IN)
+                  .with("account", name)
+                  .with("by", "provider")
+                  .with("token", AccountTokens.idOf(token))
+                  .write();
               return Response.json(new SignIn.SignedIn(token, name + "@" + domain));
             });
   }
 
   private RuntimeException explain(Request request, Throwable failure) {
     Throwable cause = requireNonNullElse(failure.getCause(), failure);
-    log.refused(request, "was not signed in through the provider: " + cause.getMessage());
+    request
+        .audit(Event.SIGN_IN_REFUSED)
+        .with("by", "provider")
+        .with("reason", cause.getMessage())
+        .write();
     return cause instanceof AccountConflictException
         ? refusal(String.valueOf(cause.getMessage()))
         : new CompletionException(cause);

@@ -104,6 +104,9 @@ class OddValuesTest extends ApiFixture {
       POST|/admin/history||[{'conversation':<'ID'>,'after_version':<0>,'limit':<5>}]
       GET|/admin/content?conversation=<ID>||
       GET|/admin/export?conversation=<ID>||
+      GET|/admin/heads?person=<x@a.test>||
+      GET|/admin/record?conversation=<ID>&person=<x@a.test>&from=<2027-01-01>&to=<2127-01-01>||
+      GET|/admin/file?conversation=<ID>&digest=<0>||
       POST|/admin/resume?conversation=<ID>||
       """;
 

@@ -122,7 +122,7 @@ class ForwardingTest {
         "GET",
         "/checked",
         r -> {
-          r.markAsOperators();
+          r.markAsOperators("admin");
           throw new NoCopyException(0);
         });
 

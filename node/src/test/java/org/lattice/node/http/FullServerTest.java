@@ -43,7 +43,7 @@ class FullServerTest {
                 "GET",
                 "/backup",
                 request -> {
-                  request.markAsOperators();
+                  request.markAsOperators("admin");
                   return Response.stream("a/b", backup::complete).now();
                 });
     port =
