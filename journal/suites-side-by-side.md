@@ -23,6 +23,8 @@ The second runs the suites, longest first. The browser gets four federations on 
 
 A suite runs as a job of its own, and not as the condition of an `if`: there Bash ignores `set -e`, and a suite would pass if its last command did.
 
+**The first whole run** stopped at a compiler's warning, which Maven's `-q` had hidden. On 32 busy cores it had by then taken 29 s to lint, 90 s for the web app, and 220 s for two earlier releases, which a checkout builds only once.
+
 ## Not yet measured
 
 The mechanics were tried on eight busy cores, with a few tests of each kind and one suite that had to fail. The whole has not been timed, nor has `./lattice check`.

@@ -39,7 +39,7 @@ suite_lint() {
 }
 
 suite_compile() {
-  maven -q -T1C package -DskipTests
+  maven -T1C --fail-at-end package -DskipTests # With -q, Maven hides the warning that fails it.
   local install
   install=$(install_folder)
   install_java "$install"
