@@ -54,6 +54,19 @@ The raise clears the wish as it sets `rules`, so it always fits, and a program t
 - A dishonest peer could have sent it to a domain in the middle of its upgrade, whose leader would have logged it for a 0.5.0 sibling. Submissions and segments are checked against the domain's own level.
 - A host that 0.5.0 restored, and that is upgraded during its recovery, would have taken its own raise back while an old sibling refused it.
 
+## What a raise takes
+
+One run over HTTP and loopback, with a host of three nodes and a follower of one, on eight cores that other work kept full. Each figure is the median and the longest, in ms, until the write was saved.
+
+| Participants | Conversations | Written at | Any other attribute | A wish that is granted |
+|---|---|---|---|---|
+| 2 | 30 | The host | 23, 76 | 28, 116 |
+| 2 | 30 | The follower | 24, 66 | 27, 52 |
+| 4,000 | 6 | The host | 13, 20 | 44, 68 |
+| 4,000 | 6 | The follower | 51, 59 | 62, 90 |
+
+The host walks the participants twice, once in a conversation's life. A wish that is refused walks them once.
+
 ## Left out
 
 - An operator cannot want a level for all hosted conversations. Nothing needs that yet.
