@@ -24,6 +24,7 @@ The second runs the suites, longest first. The browser gets four federations on 
 A suite runs as a job of its own, and not as the condition of an `if`: there Bash ignores `set -e`, and a suite would pass if its last command did.
 
 **The first whole run** stopped at a compiler's warning, which Maven's `-q` had hidden. On 32 busy cores it had by then taken 29 s to lint, 90 s for the web app, and 220 s for two earlier releases, which a checkout builds only once.
+The second stopped at one long line of Python, before any suite of Java had run. Now only a failed build ends the first stage.
 
 ## Not yet measured
 

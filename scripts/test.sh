@@ -5,20 +5,24 @@
 slow_modules=(simulation node load cli)
 
 # side_by_side MOST SUITE...: runs each function `suite_NAME`, in that order and so many at once.
-# Prints each one's time when it ends, and fails with the output of those that failed.
+# Prints each one's time when it ends.
 side_by_side() {
-  local most=$1 name failed=()
+  local most=$1 name
   shift
   for name; do
     while (($(jobs -pr | wc -l) >= most)); do wait -n; done
     timed "$name" &
   done
   wait
-  for name; do
-    if [[ ! -e $built/suites/$name.passed ]]; then
-      cat "$built/suites/$name.log"
-      failed+=("$name")
-    fi
+}
+
+# Ends with the output of the suites that have failed, if any have.
+end_if_failed() {
+  local mark failed=()
+  for mark in "$built"/suites/*.FAILED; do
+    [[ -e $mark ]] || continue
+    cat "${mark%.FAILED}.log"
+    failed+=("$(basename "$mark" .FAILED)")
   done
   ((${#failed[@]} == 0)) || die "tests or checks failed: ${failed[*]}"
 }
@@ -60,8 +64,10 @@ suite_compile_with_client() {
 }
 
 suite_web_with_client() {
-  suite_web
+  build_web
   make_typescript_client "$built/suites/clients"
+  touch "$built/suites/web.built"
+  suite_web
 }
 
 suite_releases() {
@@ -119,7 +125,9 @@ prepare_suites() {
 run_check() {
   prepare_suites
   locked side_by_side 3 compile web lint
+  end_if_failed
   side_by_side 2 libraries seeds
+  end_if_failed
   say 'the check passed'
 }
 
@@ -129,10 +137,13 @@ run_tests() {
   need prometheus-alertmanager prometheus-alertmanager
   for proxy in nginx haproxy; do need "/usr/sbin/$proxy" "$proxy"; done
   locked side_by_side 4 compile_with_client web_with_client releases lint
+  # A linter's complaint need not keep the tests from running.
+  [[ -e $built/suites/compile_with_client.passed && -e $built/suites/web.built ]] || end_if_failed
   archive=$(make_package "$built")
   # A suite keeps about six cores busy, and the longest come first.
   local cores
   cores=$(nproc)
   side_by_side $((cores < 12 ? 2 : cores / 6)) browser system "${slow_modules[@]}" libraries clients
+  end_if_failed
   say "all tests and checks passed. Their output is in $built/suites"
 }

@@ -1,9 +1,8 @@
 """Someone who is added reads what was deleted before, where a domain runs or ran the last release.
 
 Beta runs the last release, and shows its own people everything. It must still follow alpha's new
-conversation, in which an owner has chosen, and alpha must hide the past of beta's new one. Once beta
-is upgraded it hides alpha's from those who come then, and its own earlier one stays open.
-"""
+conversation, in which an owner has chosen, and alpha must hide the past of beta's new one. Once
+beta is upgraded it hides alpha's from those who come then, and its own earlier one stays open. """
 
 from rig import Domain, Rig, main, until
 from upgrades import OLD, upgrade
