@@ -7,6 +7,7 @@ import { Throttle } from "../ui/throttle";
 
 const GAP_MS = 2000;
 const FIRST_REPEAT_MS = 3000;
+const CROWDS_FIRST_REPEAT_MS = 48_000;
 const LAST_REPEAT_MS = 600_000;
 const MOST_REMEMBERED = 50;
 
@@ -41,7 +42,10 @@ function remember(id: string, names: Names): void {
 export function useNames(api: HttpApi, id: string, conversation?: Conversation): void {
   useEffect(() => {
     open.value = id;
-    let [timer, repeatMs] = [0, FIRST_REPEAT_MS];
+    let [timer, repeatMs] = [
+      0,
+      conversation && isCrowded(conversation) ? CROWDS_FIRST_REPEAT_MS : FIRST_REPEAT_MS,
+    ];
     let people = conversation?.document?.participants;
     const throttle = new Throttle(GAP_MS, async () => {
       const names = await api.names(id).catch(() => undefined);

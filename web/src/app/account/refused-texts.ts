@@ -1,10 +1,10 @@
 import { computed, signal } from "@preact/signals";
 import type { HttpApi, RefusedText } from "../../client";
+import { Backoff, RETRY_GAPS } from "../ui/backoff";
 import { Throttle } from "../ui/throttle";
 import type { DeviceStore } from "./device-store";
 import type { Errands } from "./errands";
 
-const RETRY_MS = 2000;
 const REFRESH_GAP_MS = 2000;
 /** A long list is asked for less often. */
 const CHARS_PER_MS = 100;
@@ -54,6 +54,7 @@ export class RefusedTexts {
   readonly more = signal(false);
   private readonly onServer = signal<readonly RefusedText[]>([]);
   private retry: ReturnType<typeof setTimeout> | undefined;
+  private readonly retries = new Backoff(RETRY_GAPS);
   private isClosed = false;
   private asked = 0;
   /** The number of the latest question that has been answered. Answers may overtake each other. */
@@ -70,7 +71,6 @@ export class RefusedTexts {
     private readonly errands: Errands,
   ) {}
 
-  /** The server announces a refusal, and a discard, as it does any change of a conversation. */
   refresh(): void {
     this.throttle.request();
   }
@@ -86,7 +86,7 @@ export class RefusedTexts {
       this.onServer.value = page.refused;
       this.more.value = page.more === true;
     } else if (!this.isClosed) {
-      this.retry = setTimeout(() => void this.loadFromServer(), RETRY_MS);
+      this.retry = setTimeout(() => void this.loadFromServer(), this.retries.next());
     }
     return page !== undefined;
   }

@@ -42,6 +42,9 @@ public final class Pool {
   /** No owner holds more here. It is exact only just after it has been looked up. */
   private long mostOfAnOwner;
 
+  /** Who held that much then. */
+  private @Nullable Owner greatest;
+
   private boolean shedDue;
   private final AtomicBoolean squeezeDue = new AtomicBoolean();
 
@@ -107,8 +110,9 @@ public final class Pool {
 
   /** A crowd that waits for room asks this over and over, so it seldom looks at every owner. */
   private boolean someoneHoldsOver(long most) {
-    if (mostOfAnOwner > most) {
-      mostOfAnOwner = owners.values().stream().mapToLong(owner -> owner.bytes).max().orElse(0);
+    if (mostOfAnOwner > most && (greatest == null || greatest.bytes <= most)) {
+      greatest = owners.values().stream().max(comparingLong(owner -> owner.bytes)).orElse(null);
+      mostOfAnOwner = greatest == null ? 0 : greatest.bytes;
     }
     return mostOfAnOwner > most
         || stake.largeAccounts().stream().anyMatch(name -> onNode(name) > most);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Sets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,7 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.PeopleProto.KnownNames;
 import org.lattice.domain.proto.PeopleProto.NamesQuestion;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
@@ -35,11 +37,21 @@ public final class SharedNames {
   private static final Method<NamesQuestion, KnownNames> OWN = method(Kind.OWN_NAMES);
   private static final Method<NamesQuestion, KnownNames> FOREIGN = method(Kind.FOREIGN_NAMES);
 
+  private static final int LEAST_CROWD = 200;
+  private static final long CROWD_NANOS = Nanos.SECOND;
+
   private final Loop loop;
   private final Ledger ledger;
   private final Leadership leadership;
   private final Gathering gathering;
   private @Nullable Term term;
+
+  /** Each of a crowd asks for the same names, which take up to a thousand reads of the store. */
+  private final Map<Crowd, Kept> crowds = new HashMap<>();
+
+  private record Crowd(String conversation, int participants, int authors) {}
+
+  private record Kept(Map<String, String> names, long nanos) {}
 
   private record Term(Leader leader, ScopedLoop scope, NameExchange exchange) {}
 
@@ -118,7 +130,17 @@ public final class SharedNames {
   /** The names of those among a conversation's people who are of this domain. Authors go first. */
   public Map<String, String> local(Conversation document) {
     Set<String> present = document.participants().keySet();
-    return local(document.id(), Sets.union(document.authors(), present).stream());
+    Stream<String> people = Sets.union(document.authors(), present).stream();
+    if (present.size() < LEAST_CROWD) {
+      return local(document.id(), people);
+    }
+    long now = loop.nanos();
+    crowds.values().removeIf(kept -> now - kept.nanos() > CROWD_NANOS);
+    return crowds
+        .computeIfAbsent(
+            new Crowd(document.id(), present.size(), document.authors().size()),
+            _ -> new Kept(Map.copyOf(local(document.id(), people)), now))
+        .names();
   }
 
   private Map<String, String> local(String conversation, Stream<String> addresses) {

@@ -18,6 +18,7 @@ final class Visit {
   static final int MOST_FOLLOWED_PEOPLE = 50;
 
   private static final Duration FIRST_NAMES_GAP = ofSeconds(3);
+  private static final Duration CROWDS_FIRST_NAMES_GAP = ofSeconds(48);
   private static final Duration LONGEST_NAMES_GAP = ofMinutes(10);
 
   private final Calls calls;
@@ -83,7 +84,8 @@ final class Visit {
         conversation.hasAllParticipants()
             ? conversation.document().participants().size()
             : Integer.MAX_VALUE;
-    namesGapNanos = FIRST_NAMES_GAP.toNanos();
+    namesGapNanos =
+        (people > MOST_FOLLOWED_PEOPLE ? CROWDS_FIRST_NAMES_GAP : FIRST_NAMES_GAP).toNanos();
     loadNames();
     if (people <= MOST_FOLLOWED_PEOPLE) {
       calls.get(path("participants"));

@@ -1,8 +1,10 @@
 package org.lattice.node.api;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,13 @@ final class CallQueue {
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(10);
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(20);
   private static final long WAKE_NANOS = MILLISECONDS.toNanos(1);
+
+  /** A crowd's lines are all tried so much more rarely for each, or that would fill the loop. */
+  private static final long RETRY_NANOS_PER_LINE = MICROSECONDS.toNanos(50);
+
+  /** The room that one call has left is gone by the time that so many are refused. */
+  private static final int MOST_REFUSED_AT_A_WAKE = 16;
+
   private static final int REQUEST_BYTES = 8 << 10;
   private static final int MOST_READS = 16;
   private static final String LOADING = "you are reading or writing large conversations too fast";
@@ -71,6 +80,7 @@ final class CallQueue {
   private final Lines toAnswer = new Lines();
 
   private final Alarm retry;
+  private final Alarm wake;
 
   CallQueue(Loop loop, Budget budget, Commons commons) {
     this.loop = loop;
@@ -80,6 +90,7 @@ final class CallQueue {
     this.loads = new Loads(loop, commons, "calls");
     this.reading = new Tally(loop, commons, "reads", MOST_READS);
     this.retry = new Alarm(loop, this::advance);
+    this.wake = new Alarm(loop, this::advanceOldest);
   }
 
   /** Whether long calls should end as soon as they have a true answer. */
@@ -90,6 +101,18 @@ final class CallQueue {
   private void advance() {
     toAnswer.advance();
     toBegin.advance();
+    if (!toAnswer.isEmpty() || !toBegin.isEmpty()) {
+      retry.after(RETRY_NANOS + crowdNanos());
+    }
+  }
+
+  private long crowdNanos() {
+    return RETRY_NANOS_PER_LINE * (toAnswer.lines.size() + toBegin.lines.size());
+  }
+
+  private void advanceOldest() {
+    toAnswer.advanceOldest();
+    toBegin.advanceOldest();
   }
 
   /** One call's place in the queue, and the memory that it has. */
@@ -190,7 +213,7 @@ final class CallQueue {
               toBegin.advance(account);
             });
       } else if (!toAnswer.isEmpty() || !toBegin.isEmpty()) {
-        retry.within(WAKE_NANOS); // Before this account's next call can take the room again.
+        wake.within(WAKE_NANOS); // Before this account's next call can take the room again.
       }
     }
   }
@@ -218,6 +241,17 @@ final class CallQueue {
       List.copyOf(lines.keySet()).forEach(this::advance);
     }
 
+    void advanceOldest() {
+      for (int refused = 0; refused < MOST_REFUSED_AT_A_WAKE; ) {
+        String account = Iterables.get(lines.keySet(), refused, null);
+        if (account == null) {
+          return;
+        }
+        advance(account);
+        refused += lines.containsKey(account) ? 1 : 0;
+      }
+    }
+
     void advance(String account) {
       for (var line = lines.get(account); line != null; line = lines.get(account)) {
         Waiting first = line.getFirst();
@@ -225,7 +259,7 @@ final class CallQueue {
         try {
           String refusal = first.done().isDone() ? null : first.attempt().get();
           if (refusal != null && loop.nanos() - first.sinceNanos() < LONGEST_WAIT_NANOS) {
-            retry.within(RETRY_NANOS);
+            retry.within(RETRY_NANOS + crowdNanos());
             return;
           }
           failure = refusal == null ? null : HttpException.unavailable(refusal);
