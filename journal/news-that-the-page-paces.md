@@ -49,4 +49,4 @@ runs do not show what many unopened conversations would cost there.
 
 ## Tests that changed
 
-`failed-loads.test.ts` now refuses `/entry` as well as the list, since the page asks for that first, and one case of `invitations.test.ts` falsifies both. `read-marks.test.ts` makes the failing mark a visit's first, since later ones are no calls, and for that reason `standing.test.ts` asks the server whether the earlier mark has come.
+`failed-loads.test.ts` now refuses `/entry` as well as the list, since the page asks for that first, and one case of `invitations.test.ts` falsifies both. `read-marks.test.ts` makes the failing mark a visit's first, since later ones are no calls, and for that reason `standing.test.ts` asks the server whether the earlier mark has come. `inbox_freezes_when_a_node_is_lost_mid_answer.mjs` cuts an entry in place of the list.

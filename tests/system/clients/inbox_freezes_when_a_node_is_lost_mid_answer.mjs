@@ -1,4 +1,4 @@
-// Bob's node loses power half way through sending his inbox: a proxy passes on half of the answer and then nothing, and the node is killed.
+// Bob's node loses power half way through sending an entry of his inbox: a proxy passes on half of the answer and then nothing, and the node is killed.
 // His page moves to another node, but its inbox never changes again, and says nothing of it. With --control none of the answer gets through.
 import net from "node:net";
 import { withPage } from "../harness/browser.mjs";
@@ -18,15 +18,15 @@ await run(async (federation) => {
   let [armed, dark] = [false, false];
   const proxy = net.createServer((near) => {
     const far = net.connect(Number(new URL(bob.urls[0]).port), "127.0.0.1");
-    let room = Infinity;
+    let cuts = false;
     near.on("data", (data) => {
-      if (armed && data.includes("GET /v1/conversations?limit=")) room = control ? 0 : 4096;
+      cuts ||= armed && data.includes("/entry HTTP/");
       if (!dark) far.write(data);
     });
     far.on("data", (data) => {
       if (dark) return;
-      near.write(data.subarray(0, Math.min(room, data.length)));
-      dark = (room -= data.length) < 0;
+      near.write(cuts ? data.subarray(0, control ? 0 : -100) : data);
+      dark = cuts;
     });
     for (const [one, other] of [[near, far], [far, near]]) one.on("error", () => {}).on("close", () => dark || other.destroy());
   });
