@@ -62,7 +62,10 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Two creations of one name](two-creations-of-one-name.md) | |
 | [Three times for an entry](three-times-for-an-entry.md) | |
 | [Cursors are mapped where they are shown](cursors-mapped-where-shown.md) | |
-| [Cursors in frames that go anyway](cursors-in-frames-that-go-anyway.md) | |
+| [Cursors in frames that go anyway](cursors-in-frames-that-go-anyway.md) | Only clients of 0.5.0 still get repeats: [presence-as-lists](presence-as-lists.md). |
+| [Presence as lists](presence-as-lists.md) | |
+| [A crowd opens without its list](a-crowd-opens-without-its-list.md) | |
+| [Waits and retries that did not suit real networks](bugs/141-waits-retries-and-clocks.md) | |
 | [News that the page paces](news-that-the-page-paces.md) | |
 
 ## Links and catching up
