@@ -22,8 +22,8 @@ final class Absence {
   private static final int WAKINGS_PER_COUNT = 20;
   private static final double COUNT_WEIGHT = 0.25;
 
-  /** Half a core, for that long. Waking a nearly idle guest counts as a large theft. */
-  private static final long LEAST_WANTED_TICKS = 50;
+  /** Two cores, for that long. A nearly idle guest's wakings would count as a large theft. */
+  private static final long LEAST_WANTED_TICKS = 200;
 
   /** Sleeps are uneven, so that they cannot fall into step with a host's turns. */
   private static final long LEAST_SLEEP_NANOS = MILLISECONDS.toNanos(30);

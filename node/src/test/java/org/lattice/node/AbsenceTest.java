@@ -31,7 +31,7 @@ class AbsenceTest {
   @CsvSource({
     "'cpu  170 6 55 227 6 1 80 255 0 0', 0.45",
     "'cpu  161 0 46 435 4 2 140 12 0 0', 0.03",
-    "'cpu  1 0 1 795 0 0 0 3 0 0', 0.06"
+    "'cpu  20 0 10 740 0 0 0 30 0 0', 0.15"
   })
   void stolenTimeIsAShareOfWhatWasWantedUnlessThatWasLittle(String second, double share) {
     for (int i = 0; i < 30; i++) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.shard.Handicap;
@@ -25,6 +26,11 @@ public final class Slowness {
 
   /** Of its cores. The loop of a node that gets this much is late because of its load. */
   private static final double LOADED_SHARE = 0.35;
+
+  /** Of its cores, too. */
+  private static final double WORKING_SHARE = 0.15;
+
+  private static final int NODES_PER_ABSENT = 10;
 
   /** Another node is better only if it loses this many times less. */
   private static final double MARGIN = 2.5;
@@ -78,7 +84,7 @@ public final class Slowness {
 
   private void judge() {
     long now = loop.nanos();
-    double share = Math.max(absent.getAsDouble(), isLoaded() ? 0 : stalls.share());
+    double share = Math.max(absenceThatCounts(), isLoaded() ? 0 : stalls.share());
     if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMostBetter(share)) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
@@ -94,6 +100,30 @@ public final class Slowness {
           .filter(shard -> roll.seat(self, shard).getLeading())
           .forEach(shard -> owner.handOver(shard.number(), successors(shard)));
     }
+  }
+
+  /**
+   * Hosts rob many nodes at once, and the rest could not carry them all. So only the worst few
+   * leave, and only if they have work to lose: an idle guest is merely slow to wake.
+   */
+  private double absenceThatCounts() {
+    double share = absent.getAsDouble();
+    long ahead =
+        map.get().members().stream()
+            .map(Member::getNode)
+            .filter(node -> node != self && isAhead(node, share))
+            .count();
+    NodeReport own = roll.report(self);
+    boolean working = own != null && own.getBusy() >= WORKING_SHARE;
+    int most = Math.max(1, map.get().members().size() / NODES_PER_ABSENT);
+    return ahead < most && (slow || working) ? share : 0;
+  }
+
+  /** Of two that have left at the same moment, the lower number stays away. */
+  private boolean isAhead(int node, double share) {
+    NodeReport its = roll.report(node);
+    return its != null
+        && (slow ? its.getSlow() && node < self : its.getSlow() || its.getStalled() > share);
   }
 
   private boolean isLoaded() {

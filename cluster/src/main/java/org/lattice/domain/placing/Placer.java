@@ -78,7 +78,9 @@ public final class Placer {
     Nodes nodes = new Nodes(map, roll);
     return !map.hasChanged()
         || (map.pending() == null
-            && map.members().stream().allMatch(member -> nodes.mayLead(member.getNode()))
+            && map.members().stream()
+                .allMatch(
+                    member -> nodes.mayLead(member.getNode()) || roll.isSlow(member.getNode()))
             && map.shards().stream()
                 .allMatch(
                     one -> one.move() == null && roll.leader(one) >= 0 && roll.canSpare(one, -1))
