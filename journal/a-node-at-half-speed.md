@@ -20,6 +20,14 @@ It differs from a host in stopping all cores at once, and in that Linux does not
 
 The first was weighed by reading. The larger of the other two counts, whatever the node's load. The margin over most other nodes fell from 3 to 2.5, since 3 would barely have told the worst of those twelve.
 
+## What went wrong
+
+The first version broke a full-size run. During set-up, in a nearly idle domain, nine of twelve nodes were called slow within two minutes, at 24 to 46%, and five at once. Placement never settled, since that waited for every node to be fit to lead.
+I had calibrated on loaded nodes only. On an idle guest, the wait to be woken is most of the time that it wants, and probably makes the sleeper late too. We did not tell the two apart.
+
+Now stolen ticks count against at least two cores, a node must use 15% of its cores to leave, and only the worst one, or one in ten, may be away for this reason. A slow node no longer keeps a domain from being settled.
+The price is that three robbed nodes of twelve, as in the full run, lose only one. This version has run only in unit tests.
+
 ## Homes
 
 A home in use moves for evenness only within two minutes of a split or a move, or off a node that is 80% full. Never moving it was simpler, but a new home is led where its parent was, so splitting under load would gain nothing.
@@ -36,10 +44,10 @@ One run of each, before stolen ticks were added and with the margin at 3. The p9
 | The first 10 s | 160, 144 | 165, 237 |
 | The next 20 s | 159, 147 | 108, 105 |
 
-Leaving has a price: the hand-overs and the 1,230 clients who moved made the first 10 s worse. On an idle domain the verdict came after 5.5 s.
+Leaving has a price: the hand-overs and the 1,230 clients who moved made the first 10 s worse. On a nearly idle domain the verdict came after 5.5 s, which the 15% may now prevent.
 
 ## Limits
 
-- Real stolen time has been tried only as recorded figures, in `AbsenceTest`. `own/giant-federation-half-speed.json` has not been run.
+- Real stolen time under load has been tried only as recorded figures, in `AbsenceTest`. `own/giant-federation-half-speed.json` has not been run.
 - The rule for homes is tested only in `PlansEndTest`'s model.
 - A slow node gives up all its work, though it could do half. If the others are nearly full, that overloads them.
