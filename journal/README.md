@@ -84,6 +84,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [one-way-to-send-history](one-way-to-send-history.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). What counts as a queue: [pacing-by-timed-frames](pacing-by-timed-frames.md). |
 | [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [one-way-to-send-history](one-way-to-send-history.md). |
+| [A link that keystrokes alone fill](a-full-link.md) | |
 | [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [one-way-to-send-history](one-way-to-send-history.md). |
 | [A leader with 199 peers](many-peers.md) | Repeating the last push: [one-way-to-send-history](one-way-to-send-history.md). The leader as the limit: [largest-domain](largest-domain.md). |
 | [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |

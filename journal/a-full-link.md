@@ -1,0 +1,55 @@
+# A link that keystrokes alone fill
+
+## The problem
+
+In a full run of `giant-federation.json`, the incident (2,000 deltas a second, on 30 domains) stayed behind for three minutes. Its slowest keystrokes waited 21 s to be submitted,
+20 to 34 s for a round, and up to 86 s in the history feed, while their shard's loop was half idle. Quiet conversations had a median of 1.6 s.
+
+## A wrong guess
+
+We suspected the backlog's own rules: `Intake`'s slices, `RoundSpacing`, and the feed's fall to paced packets. So we made a backlog in the simulation. 75 people on twelve domains
+typed 500 keys a second, and the host's link was spoilt for 15 s.
+
+| For 15 s | A reader was behind by, at the end | It had caught up after |
+|---|---|---|
+| The link was down | 15 s | 2 s |
+| Every frame was 0.2 to 1.4 s late | 3.2 s | 1 to 2 s |
+| 2 Mbit/s, at a split host | 14 s | 6 s |
+
+So a backlog drains once there is room. In the full run there was none: the typical crossing took 887 ms, the relay's machines had 28 and 41% of their cores stolen,
+and the homes' paces stood below 1 MB/s. The long waits were only where that queue backed up to.
+
+The fault was that nothing made fewer live frames. They are not paced. `Congestion` drops their copies, and after that only credit limits them, at a queue of seconds that every conversation shares.
+
+## What changed
+
+While a queue stands on a link, its receiver asks that one peer for `gather_ms`, of about twice the queue. The peer then joins segments, and its clients join keystrokes for that host.
+Peers have always obeyed that field, so it needs no upgrade at their end. The request follows the present queue and not `Congestion`'s memory, which lasts up to 160 s and would slow typists for as long.
+
+The same simulation, one run each. The host would send about 24 Mbit/s. Figures are how far a reader on another domain was behind, once a second.
+
+| | 8 Mbit/s, from the third second | Caught up after | 2 Mbit/s, after 15 s | Most packets sent again in a second, at 2 Mbit/s |
+|---|---|---|---|---|
+| Before | 1.5 to 3.4 s | 3 s, having risen to 4.9 | 14.4 s | 6,032 |
+| **Gathering** | **0.22 to 0.42 s** | **1 s** | 12.3 s | 2,034 |
+| One repair for each packet that arrives | 1.5 to 3.9 s | 3 s | 11.0 s | 1,261 |
+| Both | 0.22 to 0.42 s | 1 s | 7.9 s | 916 |
+| Gathering, and two repairs for each | | | 14.3 s | |
+
+`FullLinkTest` keeps the case of 8 Mbit/s.
+
+With real processes, `scenarios/own/full-link.json` at 10 Mbit/s just fits its link. There the p99 of `saved` was 184, 403 and 203 ms before, and 197, 203 and 199 after, side by side on a busy machine.
+So it costs nothing at the edge. The file now has 6 Mbit/s, which has not been run, and neither has the giant since.
+
+It has a price. A path that becomes 40 ms longer looks like a queue for four seconds, and typists may gather meanwhile.
+
+## Repairs that must be earned: not kept
+
+At 2 Mbit/s the relay drops most frames, each loss is repaired in two copies, and the repairs are dropped too. In ten seconds a reader gained about 40 versions.
+[earned-repairs.patch](../benchmarks/variants/earned-repairs.patch) lets arrivals earn repairs. With one for each, a link that had recovered repaired no faster than while it was full, and failed to deliver
+its losses within 3 s. With two it did, but the reader was as far behind as without the rule. So it saves frames and, as built, no time.
+
+## Still open
+
+A link with a twelfth of the room still carries almost nothing useful. Each peer may have 48 KB of live packets under way however slow the link is, and a feed gathers for at most 58 ms.
+A live window for all of a sender's links together, set by delay, would bound the queue.
