@@ -10,6 +10,7 @@ import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.DiscoverCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.ExportCommand;
+import org.lattice.cli.operate.FindTextCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
 import org.lattice.cli.operate.FoundCommand;
 import org.lattice.cli.operate.MayStopCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.ScopeType;
       FinishUpgradeCommand.class,
       ResumeCommand.class,
       ExportCommand.class,
+      FindTextCommand.class,
       DiscoverCommand.class,
       BenchCommand.class,
       ReplayCommand.class,

@@ -7,6 +7,8 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.zip.CRC32C;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.BufferedIndexInput;
@@ -37,6 +39,13 @@ public final class CheckedDirectory extends FilterDirectory {
       new AtomicReferenceArray<>(
           Ints.saturatedCast(
               Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_BYTE / BLOCK_BYTES));
+
+  /** Lucene would advise an incubating module of the JDK, at every start. */
+  private static final Logger ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
+
+  static {
+    ADVICE.setLevel(Level.OFF);
+  }
 
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Block(Object opening, long number, byte[] bytes) {}

@@ -2,8 +2,6 @@ package org.lattice.domain.index;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -23,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class OpenIndex {
   /** A merge holds up all of a node's indexing, and needs twice this much disk. */
   private static final int MOST_SEGMENT_MEGABYTES = 128;
-
-  /** It would advise an incubating module of the JDK, at every start. */
-  private static final Logger ADVICE = Logger.getLogger("org.apache.lucene.internal.vectorization");
-
-  static {
-    ADVICE.setLevel(Level.OFF);
-  }
 
   private final IndexWriter writer;
   private final SearcherManager searchers;

@@ -10,6 +10,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
 
 /**
@@ -78,11 +79,11 @@ public enum Keys {
   /** Name: AccountRow. */
   ACCOUNT('a', Owner.ACCOUNTS),
   /** Conversation, last version: a Segment, or a pack of several. See {@link StoredBlocks}. */
-  BLOCK('b', Owner.CONVERSATION),
+  BLOCK('b', Owner.CONVERSATION, Holds.TEXT),
   /** Log index, hosted conversation: nothing. Each conversation stands at its last change. */
   CHANGE('c', Owner.CONVERSATION_AFTER_INDEX),
   /** Conversation: this node's checked document, at some version of the stored history. */
-  DOCUMENT('d', Owner.CONVERSATION),
+  DOCUMENT('d', Owner.CONVERSATION, Holds.TEXT),
   /**
    * No parts: a Position whose epoch, plus the log's era, is this domain's epoch. It began after
    * that index.
@@ -91,35 +92,35 @@ public enum Keys {
   /** Host: the Position up to which we hold its changes. Host, "latest": what it changed last. */
   CURSOR('f', Owner.HOME),
   /** Conversation: a filter of its text, which only earlier releases write and read. */
-  TRIGRAMS('g', Owner.CONVERSATION),
+  TRIGRAMS('g', Owner.CONVERSATION, Holds.TEXT),
   /** Conversation: ConversationRow. */
-  CONVERSATION('h', Owner.CONVERSATION),
+  CONVERSATION('h', Owner.CONVERSATION, Holds.HASHES),
   /** Address, conversation that they were once added to: the log index that last did so. */
   INBOX('i', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, version counted down, history hash: this node's checked document then. */
-  CHECKPOINT('j', Owner.CONVERSATION),
+  CHECKPOINT('j', Owner.CONVERSATION, Holds.TEXT),
   /** Author, conversation, writer, number: KeptRow. */
-  KEPT('k', Owner.CONVERSATION_AFTER_NAME),
+  KEPT('k', Owner.CONVERSATION_AFTER_NAME, Holds.TEXT),
   /** Conversation, author, writer: the link of the last delta before those in the outbox. */
-  LINK('l', Owner.CONVERSATION),
+  LINK('l', Owner.CONVERSATION, Holds.HASHES),
   /** Address, conversation: the version that they have read, and what tells it from another. */
-  READ('m', Owner.CONVERSATION_AFTER_NAME),
+  READ('m', Owner.CONVERSATION_AFTER_NAME, Holds.HASHES),
   /** Address, conversation: ChoicesRow. */
-  CHOICES('~', Owner.CONVERSATION_AFTER_NAME),
+  CHOICES('~', Owner.CONVERSATION_AFTER_NAME, Holds.HASHES),
   /** Address or "everyone", conversation, version counted down, message: MentionRow. */
-  MENTION('@', Owner.CONVERSATION_AFTER_NAME),
+  MENTION('@', Owner.CONVERSATION_AFTER_NAME, Holds.HASHES),
   /** Log index, conversation, address or "everyone", version: PushDue. */
   PUSH_DUE('<', Owner.CONVERSATION_AFTER_INDEX),
   /** Conversation, digest: FileRow. */
-  FILE('(', Owner.CONVERSATION),
+  FILE('(', Owner.CONVERSATION, Holds.TEXT),
   /** Conversation, digest: DueRow. */
-  FILE_DUE(')', Owner.CONVERSATION),
+  FILE_DUE(')', Owner.CONVERSATION, Holds.TEXT),
   /** Conversation, upload that is unfinished: its length so far. */
   FILE_BEGUN('[', Owner.CONVERSATION),
   /** Conversation, upload: the log index that finished it. */
   FILE_ENDED(']', Owner.CONVERSATION),
   /** Conversation, upload, place: 64 KiB of a file, or its rest. */
-  FILE_CHUNK('|', Owner.CONVERSATION),
+  FILE_CHUNK('|', Owner.CONVERSATION, Holds.TEXT),
   /**
    * Address or other domain: the bytes of the files that it has made this shard store. With a
    * shard: the part that that one added.
@@ -130,7 +131,7 @@ public enum Keys {
   /** No parts: the last conversation whose history was read for files, or nothing once all were. */
   FILE_STOCKTAKING(';', Owner.EACH),
   /** Conversation, digest, an author or "": NamingRow. */
-  FILE_NAMING(0x90, Owner.CONVERSATION),
+  FILE_NAMING(0x90, Owner.CONVERSATION, Holds.TEXT),
   /** Conversation, address: the version from which it may read, if the past is hidden. */
   JOINED(0x91, Owner.CONVERSATION),
   /** Conversation: nothing if its past is hidden from those who join, and 1 if it is shared. */
@@ -142,7 +143,7 @@ public enum Keys {
   /** Address, conversation that they had been in before: the version that last added them. */
   ADDED_AGAIN('>', Owner.CONVERSATION_AFTER_NAME),
   /** Conversation, author, writer, number: a delta. */
-  OUTBOX('o', Owner.CONVERSATION),
+  OUTBOX('o', Owner.CONVERSATION, Holds.TEXT),
   /**
    * Conversation, author, writer, number of a delta in the outbox: its place in the order of
    * holding.
@@ -162,9 +163,9 @@ public enum Keys {
    * Conversation, author, writer, number: the link of the first such delta to be refused. With a 0
    * after that: the heir that it named.
    */
-  REFUSED_LINK('F', Owner.CONVERSATION),
+  REFUSED_LINK('F', Owner.CONVERSATION, Holds.HASHES),
   /** Conversation, author, writer: the Denial of an HTTP write. */
-  DENIAL('N', Owner.CONVERSATION),
+  DENIAL('N', Owner.CONVERSATION, Holds.HASHES),
   /** Conversation, address, place: a LastRole that a restore has yet to act on. */
   LAST_ROLE('P', Owner.CONVERSATION),
   /** Conversation, address, author, writer, number of a LastRole that was acted on: nothing. */
@@ -198,7 +199,7 @@ public enum Keys {
   /** No parts: the epochs of the backups that this store descends from, oldest first. */
   LINEAGE('C', Owner.EACH),
   /** Followed conversation: a SignedHead that stands in for the one stored with that version. */
-  RENEWED_HEAD('J', Owner.CONVERSATION),
+  RENEWED_HEAD('J', Owner.CONVERSATION, Holds.HASHES),
   /** Host: the id of the last of its keys for which its conversations' heads were renewed. */
   RENEWED_FOR('Q', Owner.HOME),
   /** No parts: RecencyRow. */
@@ -221,11 +222,11 @@ public enum Keys {
   /** Host: its Audience. */
   AUDIENCE('X', Owner.HOME),
   /** Hosted conversation that a recovery is cutting: the Command that continues it. */
-  SEAM('u', Owner.CONVERSATION),
+  SEAM('u', Owner.CONVERSATION, Holds.TEXT),
   /** Hosted conversation, and two versions between which a block lacks a signature: nothing. */
   HOLE('`', Owner.CONVERSATION),
   /** Hosted conversation, last version, the one before the first: one of the {@link Patches}. */
-  PATCH('"', Owner.CONVERSATION),
+  PATCH('"', Owner.CONVERSATION, Holds.TEXT),
   /** Stopped conversation: nothing. */
   STOPPED('x', Owner.CONVERSATION),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */
@@ -237,8 +238,23 @@ public enum Keys {
 
   private final int letter;
   private final Owner owner;
+  private final Holds holds;
+
+  /** What an erasure must take out of a table. */
+  public enum Holds {
+    NOTHING_WRITTEN,
+    /** Hashes of deltas, histories or requests, which could confirm a guess at their text. */
+    HASHES,
+    /** What users wrote or uploaded, be it only a file's name. */
+    TEXT
+  }
 
   Keys(int letter, Owner owner) {
+    this(letter, owner, Holds.NOTHING_WRITTEN);
+  }
+
+  Keys(int letter, Owner owner, Holds holds) {
+    this.holds = holds;
     checkArgument(letter > 0 && letter < 0xff, "%s cannot be a table's letter", letter);
     this.letter = letter;
     this.owner = owner;
@@ -256,6 +272,20 @@ public enum Keys {
 
   static Owner ownerOf(byte letter) {
     return OWNERS[Byte.toUnsignedInt(letter)];
+  }
+
+  public Holds holds() {
+    return holds;
+  }
+
+  /** Null for a key of the log's own, or of a table that is no longer used. */
+  public static @Nullable Keys tableOf(byte[] key) {
+    for (Keys table : values()) {
+      if (table.letter == Byte.toUnsignedInt(key[0])) {
+        return table;
+      }
+    }
+    return null;
   }
 
   /** A key, or the prefix of many. Parts are strings, longs, writers and bytes. */
