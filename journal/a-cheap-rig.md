@@ -67,5 +67,7 @@ With `own/smoke-half-speed.json` on busy cores, the median `drawn` was 15 to 32 
 
 ## Not done
 
-- Set-up took 220 s and the check 148 s in the run on 22fbdbe1, with workers short of heap. Neither has been changed beyond the above. The check asks every domain once for each of 256 buckets, which could be merged.
+- Set-up took 220 s and the check 148 s in the run on 22fbdbe1, with workers short of heap. Neither has been changed beyond the above. The check asks every domain once for each of 256 buckets.
+- Checking four buckets with each round of requests is written, but left out. In its one run the slice's check took 60 s, against 11 to 19 s before. The machine's load was over 200 and the servers had changed too, so it needs runs by turns.
+- In that run, the first on the one scheduler, stand-ins took 4.3 cores and the relay carried 404,000 frames, 5% fewer. Whether a shared thread now makes them gather more is open.
 - An idle domain of three nodes still wakes for each of the unchanged timers.
