@@ -101,6 +101,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Sealing frames between domains](sealed-frames.md) | |
 | [One signature a round](one-signature-a-round.md) | Waiting for the round: [signing-at-once](signing-at-once.md). |
 | [Signing at once](signing-at-once.md) | |
+| [Checking less: once for a domain, or tags for authors](authors-tags.md) | |
 | [When to check followed history](checking-followed-history.md) | |
 | [Dishonest peers](dishonest-peers.md) | |
 | [A host's word for a root](a-hosts-word-for-a-root.md) | |

@@ -27,3 +27,13 @@ Slow commits stretch the gap, so the wait was longest where a keystroke could le
 
 Most typists of a focused run are on stand-ins. So `--sync-ms` alone, which we tried first, showed no gain: it slows only the real domain.
 The same pair of runs of `hot.json` overloaded the load tool on both sides, and says nothing.
+
+**On an idle machine of 32 cores the gain is smaller.** The old side is e6c1e91b, and has one run, since two ran out of time in another scenario. The new side has three, and also has a new backfill, which these loads do not use.
+
+| `delivered` p50 and p99; the domain's checks a second | Before | At once |
+|---|---|---|
+| That load, with slow commits | 109, 130; 1,962 | 105-107, 124-128; 2,009-2,086 |
+| With quick ones | 96, 116; 2,003 | 94-95, 111-116; 2,066-2,099 |
+| `hot.json --focus 0,1,2 --phases 1 --max-seconds 20`, a follower | 95, 116; 1,849 | 94, 114-116; 1,965-1,970 |
+
+So it costs 2-6% more checks, and no CPU that showed. It gains most where rounds are stretched. A large domain's leader was not timed.
