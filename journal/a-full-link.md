@@ -21,7 +21,9 @@ and the homes' paces stood below 1 MB/s. The long waits were only where that que
 
 The fault was that nothing made fewer live frames. They are not paced. `Congestion` drops their copies, and after that only credit limits them, at a queue of seconds that every conversation shares.
 
-## What changed
+## Gathering on a full link: taken out again, until it is measured
+
+[gather-on-a-full-link.patch](../benchmarks/variants/gather-on-a-full-link.patch) has it.
 
 While a queue stands on a link, its receiver asks that one peer for `gather_ms`, of about twice the queue. The peer then joins segments, and its clients join keystrokes for that host.
 Peers have always obeyed that field, so it needs no upgrade at their end. The request follows the present queue and not `Congestion`'s memory, which lasts up to 160 s and would slow typists for as long.
@@ -36,10 +38,13 @@ The same simulation, one run each. The host would send about 24 Mbit/s. Figures 
 | Both | 0.22 to 0.42 s | 1 s | 7.9 s | 916 |
 | Gathering, and two repairs for each | | | 14.3 s | |
 
-`FullLinkTest` keeps the case of 8 Mbit/s.
+The patch's `FullLinkTest` has the case of 8 Mbit/s.
 
 With real processes, `scenarios/own/full-link.json` at 10 Mbit/s just fits its link. There the p99 of `saved` was 184, 403 and 203 ms before, and 197, 203 and 199 after, side by side on a busy machine.
-So it costs nothing at the edge. The file now has 6 Mbit/s, which has not been run, and neither has the giant since.
+At 6 Mbit/s, which the file now has, it lost both pairs of runs that finished: a p99 of 6.8 and 3.4 s before, and 13.9 and 7.7 s after. That machine was starved, with ten cores' worth of
+the nodes' threads waiting, and in the second pair the rig stalled on the new side only. So it proves little, but it is the only evidence from real processes, and the change was taken out.
+
+Next, run that scenario on a quiet machine. In the first pair the feed was the largest wait, so look at whether gathered segments pass `LIVE_SEGMENT_BYTES` and fall to a pace that has collapsed.
 
 It has a price. A path that becomes 40 ms longer looks like a queue for four seconds, and typists may gather meanwhile.
 

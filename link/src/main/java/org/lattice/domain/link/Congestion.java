@@ -3,8 +3,6 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import org.lattice.protocol.Protocols;
-
 /**
  * Notices that live frames alone overfill the way from a peer. Their extra copies are then the
  * cause of the delay, and the losses of a full queue would only ask for more of them.
@@ -23,9 +21,6 @@ final class Congestion {
   private static final long GROWN_NANOS = 200 * MILLI;
 
   private static final int LASTING_FRAMES = 16;
-
-  /** While it is congested, this many late frames in a row show that the queue still stands. */
-  private static final int STANDING_FRAMES = 4;
 
   /** A step in the delay that then stays level for this long is a longer path. */
   private static final long PATH_NANOS = 4 * SECOND;
@@ -54,20 +49,6 @@ final class Congestion {
   /** It stays so for a while after the queue has gone, and longer each time that it returns. */
   boolean isCongested(long now) {
     return heldUntilNanos - now > 0;
-  }
-
-  /**
-   * For how long the peer should gather what it sends. Live frames are not paced, so nothing else
-   * makes fewer of them. It is about twice the queue, and so ends with that. See
-   * journal/a-full-link.md.
-   */
-  int gatherMillis(long now) {
-    if (!isCongested(now) || queuedFrames < STANDING_FRAMES) {
-      return 0;
-    }
-    // In few steps, since each change is passed on to the peer's other nodes and shards.
-    long millis = 2 * Long.highestOneBit(Math.max(0, lastDelayNanos - leastNanos) / MILLI);
-    return Math.clamp(millis, 0, Protocols.LONGEST_GATHER_MILLIS);
   }
 
   /** Delays now count from another origin. */

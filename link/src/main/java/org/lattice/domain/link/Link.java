@@ -581,7 +581,7 @@ public final class Link implements PeerChannel {
         header
             .setFrom(handshake.own())
             .setTo(handshake.peer())
-            .setGatherMs(Math.max(gather, routes.gatherMillis(loop.nanos())))
+            .setGatherMs(gather)
             .setWantsReport(timesNextFrame);
         timesNextFrame = false;
         header.setClockMs(loop.wallMillis());

@@ -132,11 +132,6 @@ final class Routes {
     return quickest.congestion.isCongested(now);
   }
 
-  /** See {@link Congestion#gatherMillis}. */
-  int gatherMillis(long now) {
-    return quickest.congestion.gatherMillis(now);
-  }
-
   /** Whether other relays have brought so much first that this one's known delay is stale. */
   boolean wasOutrun(int relay, long now) {
     return !routes[relay].equals(lastFirst) && now - routes[relay].firstNanos > OUTRUN_NANOS;

@@ -50,21 +50,6 @@ class CongestionTest {
     assertThat(secondsCongested(600, frame -> millis + frame * 7 % 10)).isLessThan(10);
   }
 
-  @Test
-  void gatheringFollowsTheQueueAndEndsBeforeItIsForgotten() {
-    var _ = secondsCongested(1, _ -> 0);
-    var _ = secondsCongested(2, _ -> 100);
-    assertThat(congestion.gatherMillis(now)).isEqualTo(128);
-
-    var _ = secondsCongested(1, _ -> 1500);
-    assertThat(congestion.gatherMillis(now)).isEqualTo(700);
-
-    var _ = secondsCongested(1, _ -> 0);
-    congestion.received(150 * MILLI, now);
-    assertThat(congestion.isCongested(now)).isTrue();
-    assertThat(congestion.gatherMillis(now)).isZero();
-  }
-
   private long secondsCongested(int seconds, IntUnaryOperator delayMillisOfFrame) {
     long nanos = 0;
     for (int frame = 0; frame < seconds * SECOND / GAP_NANOS; frame++) {
