@@ -73,3 +73,9 @@ The host walks the participants twice, once in a conversation's life. A wish tha
 - The web app has no control for a wish, since level 2 offers a person nothing yet. A feature that needs the level makes the wish, and shows the refusal.
 - A laggard that has written cannot be called `outdated`, or a host could depose its owners. So only the owner who left it behind has been told.
 - No delta of a user needs level 2 yet. The first that does must be refused by its own server below that level, and be held back from a host that has gone back.
+
+## Open
+
+`levels_beside_the_last_release` was right in four runs, and then wrong in a whole run of the tests. Midway through its upgrade, the old domain answered 503 for 62 s, in place of 404, for the conversation that it had been left out of.
+An earlier run had repeated a call for 14 s after the same message. The cause has not been found. The first thing to look at: a stranger's 404 waits until no copy of that host may be behind (`HostQuestion.isFinal`),
+and the copy that was left at a raise may count as behind while it is fetched again after a restart. If so, that domain's other 404s for that host wait too.
