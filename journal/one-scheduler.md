@@ -50,6 +50,24 @@ The first row was a wrong guess. Nine light threads that together fill the cores
 | Early packets do not wait, two periods | 595, 592 | 3.08, 2.93 | 111, 108 |
 | [They do](early-packets-wait.md), two periods | 445, 455 | 2.84, 2.69 | 113, 108 |
 
+## Before and after
+
+By turns, on a machine that ran nothing else: `giant.json --focus 0 --node-cores 5 --typists 12`, at 0165a999 and 392eed8f. **The goal of 135 ms is missed.** The host took unequal time from the two sides, so the gain is uncertain.
+
+| Build | Its cores waited for the host, s | p50, p99 `saved` | p99 `delivered` | Nodes' cores | Writes/s, a node |
+|---|---|---|---|---|---|
+| Before | 103 | 143, 450 | 388 | 12.6 | 41,000 |
+| After | 3 | 61, 260 | 238 | 12.2 | 57,000 |
+| Before | 197 | 206, 857 | 824 | 12.0 | 37,000 |
+| After | 1 | 66, 262 | 241 | 11.9 | 57,000 |
+| Before | 30 | 113, 442 | 437 | 12.6 | 45,000 |
+| After | 1,004 | 603, 1,955 | 4,347 | 8.6 | 24,000 |
+
+The nodes still use four of their five cores. A local update now waits 20 ms for its write, where it waited 60, and that costs a quarter more writes. Where no tunnel takes its part, a longer wait is the first thing to try.
+
+The command for 14 cores, twice each beside other work, took 4.4-4.6 cores before and 4.1-4.2 after. Its p99 was 180-220 ms before, and after it 116 in one run and 220-273 in the other, whose load tool lagged by up to 56 ms.
+`everyday.json` on one-core nodes, once each, had 3.0-3.5 cores and 115-141 ms before, and 2.8-3.3 and 111-118 after. That includes [signing at once](signing-at-once.md).
+
 ## What was meant to go, and stays
 
 - **Early packets still wait.** That saves 8% for about a millisecond, and is the one wait that knows its update's true deadline.
@@ -59,7 +77,7 @@ The first row was a wrong guess. Nine light threads that together fill the cores
 
 ## Shards and sockets on the same threads
 
-This was built as a trial, and is not in the product. With one thread for each core, shards and connections were dealt in turn. One run each of the command above, with a true count of cores for the second:
+This was built as a trial, and is not in the product: `benchmarks/variants/mixed-lanes.patch`, which applies to 392eed8f. With one thread for each core, shards and connections were dealt in turn. One run each of the command above, with a true count of cores for the second:
 
 | 14,300 keystrokes/s on three nodes of two cores | Nodes' cores | Waiting for a core, a node | Rounds/s | p99 `delivered`, ms |
 |---|---|---|---|---|
