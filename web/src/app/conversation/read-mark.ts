@@ -14,6 +14,7 @@ const CONFIRMATION_MS = 15_000;
 export class ReadMark {
   private seen = 0;
   private sent = 0;
+  private sentAt = -Infinity;
   private confirmed = 0;
   private isWatching = false;
   private readonly backoff = new Backoff(MARK_GAPS);
@@ -22,8 +23,8 @@ export class ReadMark {
   private doubt: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
-    private readonly inbox: Inbox,
-    private readonly conversation: Conversation,
+    private readonly inbox: Pick<Inbox, "keptUnread" | "markRead">,
+    private readonly conversation: Pick<Conversation, "id" | "document" | "access" | "markRead">,
     private readonly document: LocalDocument,
   ) {}
 
@@ -76,7 +77,14 @@ export class ReadMark {
     this.gap = undefined;
     if (this.isOutdated || this.seen <= this.sent) return;
     if (this.inbox.keptUnread.has(this.conversation.id)) return;
+    // The server would drop it, and the confirmation of the last one would pass for its own.
+    const earlyMs = this.sentAt + MARK_GAPS.firstMs - performance.now();
+    if (earlyMs > 0) {
+      this.gap = setTimeout(() => this.send(), earlyMs);
+      return;
+    }
     this.sent = this.seen;
+    this.sentAt = performance.now();
     this.conversation.markRead(this.seen);
     this.gap = setTimeout(() => this.send(), this.backoff.next());
     this.doubt ??= setTimeout(() => void this.call(), CONFIRMATION_MS);
