@@ -38,6 +38,7 @@ It is a mark, and no attribute, so the content cannot show a value that does not
 
 A wrong first guess: "from the version that added them" took the verifiable export from everyone who was invited in the app's dialog, since the app creates first and invites in the next versions.
 So a short past that has lost nothing stays whole. The bound of 256 versions and 1 MiB keeps that look cheap, and alike on every node.
+At first only text and attributes counted as lost, so a newcomer saw who had been invited by mistake and removed. Another person's removal now counts too.
 
 ## Files
 

@@ -36,7 +36,9 @@ public final class Access {
    */
   public long readsFrom(ConversationCopy copy, String address) {
     long joined = newcomers.joinedAt(copy, address);
-    return joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, joined) ? 0 : joined;
+    return joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, address, joined)
+        ? 0
+        : joined;
   }
 
   /** Whether the version is no earlier than {@link #readsFrom}. It reads one row for most. */

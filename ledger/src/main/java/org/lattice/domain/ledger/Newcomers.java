@@ -59,7 +59,7 @@ final class Newcomers {
   /** They may see the change that added them, unless it did more than that. */
   static void noteJoining(Store.Batch rows, String conversation, String address, Version version) {
     if (version.number() > 1) {
-      boolean alone = version.entry().ops().stream().noneMatch(op -> loses(op, _ -> true));
+      boolean alone = version.entry().ops().stream().noneMatch(op -> loses(op, address, _ -> true));
       long from = version.number() - (alone ? 1 : 0);
       rows.put(Keys.JOINED.of(conversation, address), Longs.toByteArray(from));
     }
@@ -96,8 +96,8 @@ final class Newcomers {
         && choiceIn(histories.after(copy, 0).versions().getFirst()) != HistoryChoice.HIDDEN;
   }
 
-  /** Whether the document at a version surely has all that was ever written in it. */
-  boolean isIntact(ConversationCopy copy, long through) {
+  /** Whether the document at a version surely has all that the history could tell the reader. */
+  boolean isIntact(ConversationCopy copy, String reader, long through) {
     if (through > Math.min(MOST_VERSIONS_READ, copy.version)) {
       return false;
     }
@@ -109,7 +109,7 @@ final class Newcomers {
           break;
         }
         bytes += version.entry().bytes().size();
-        if (bytes > MOST_BYTES_READ || losesAny(version, keys)) {
+        if (bytes > MOST_BYTES_READ || losesAny(version, reader, keys)) {
           return false;
         }
       }
@@ -118,9 +118,9 @@ final class Newcomers {
   }
 
   /** {@code keys} has the attributes that were set before, and gains this version's. */
-  private static boolean losesAny(Version version, Set<String> keys) {
+  private static boolean losesAny(Version version, String reader, Set<String> keys) {
     for (Op op : version.entry().ops()) {
-      if (loses(op, keys::contains)) {
+      if (loses(op, reader, keys::contains)) {
         return true;
       }
       if (op instanceof Op.SetAttribute set && !set.value().isEmpty()) {
@@ -131,10 +131,11 @@ final class Newcomers {
   }
 
   /** A format can replace a link, or the name of a file. */
-  private static boolean loses(Op op, Predicate<String> mayBeSet) {
+  private static boolean loses(Op op, String reader, Predicate<String> mayBeSet) {
     return switch (op) {
       case Op.Edit edit -> !edit.steps().stream().allMatch(Step.Insert.class::isInstance);
       case Op.SetAttribute set -> mayBeSet.test(set.key());
+      case Op.RemoveParticipant remove -> !remove.address().equals(reader);
       default -> false;
     };
   }

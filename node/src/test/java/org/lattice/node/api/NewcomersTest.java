@@ -90,6 +90,17 @@ class NewcomersTest extends ApiFixture {
   }
 
   @Test
+  void someoneWhoWasRemovedBeforeTheyCameIsNotShown() throws Exception {
+    Program lawyer = Program.signUp(a, "lawyer" + TESTS.get());
+    var _ = setRole(lawyer, "reader");
+    long removed = version(alice.call("DELETE " + pad + "/participants/" + lawyer.address()));
+    Program carol = newcomer("b.test");
+
+    assertThat(carol.call("GET " + pad + "/changes").ok().text()).doesNotContain(lawyer.address());
+    assertThat(from(carol)).isEqualTo(removed);
+  }
+
+  @Test
   void onlyAnOwnerSharesTheHistoryAndHidesItAgain() throws Exception {
     delete(post(alice, "{'text':'%s'}".formatted(SECRET)));
     Program carol = newcomer("b.test");
