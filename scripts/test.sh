@@ -2,7 +2,7 @@
 # `lattice test` and `lattice check`: build once, then run suites side by side.
 
 # Their tests take minutes, and each depends on the one before, so one Maven would run them in turn.
-slow_modules=(simulation node load cli)
+slow_modules=(simulation node cli load)
 
 # side_by_side MOST SUITE...: runs each function `suite_NAME`, in that order and so many at once.
 # Prints each one's time when it ends.
@@ -140,10 +140,10 @@ run_tests() {
   # A linter's complaint need not keep the tests from running.
   [[ -e $built/suites/compile_with_client.passed && -e $built/suites/web.built ]] || end_if_failed
   archive=$(make_package "$built")
-  # A suite keeps about six cores busy, and the longest come first.
+  # A suite keeps up to ten cores busy and can take 40 GiB. The longest come first.
   local cores
   cores=$(nproc)
-  side_by_side $((cores < 12 ? 2 : cores / 6)) browser system "${slow_modules[@]}" libraries clients
+  side_by_side $((cores < 30 ? 2 : 3)) browser "${slow_modules[@]}" system libraries clients
   end_if_failed
   say "all tests and checks passed. Their output is in $built/suites"
 }
