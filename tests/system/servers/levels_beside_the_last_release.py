@@ -85,8 +85,13 @@ def story(rig: Rig) -> str | None:
         if not within(60, is_stopped):
             return f"{when}, Cat reads {gamma.api('cat', 'GET', f'/conversations/{forced}')}"
         inbox = {one["id"] for one in gamma.save("cat", "GET", "/conversations")["conversations"]}
-        if inbox != {plain, forced, theirs, "beta.test/next"} or gamma.read("cat", late) != 404:
+        if inbox != {plain, forced, theirs, "beta.test/next"}:
             return f"{when}, Cat's inbox has {inbox}"
+        # 0.5.0 fetches the raise again, and counts that copy as behind until somebody reads it.
+        denied = when != "midway" and within(60, lambda: is_stopped() and gamma.api(
+            "cat", "GET", f"/conversations/{late}")[0] == 404)
+        if not denied and (code := gamma.read("cat", late)) != 404:
+            return f"{when}, Cat gets {code} for what she was left out of"
         gamma.post("cat", plain, when)
         return None
 

@@ -2,6 +2,7 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
@@ -230,6 +231,19 @@ class LevelsTest {
 
     finish(C);
     federation.await("it goes on", ofSeconds(30), () -> text(carol).equals(">cha"));
+  }
+
+  @Test
+  void aCopyThatIsLeftBehindStopsThoughNobodyReadsIt() {
+    OpenConversation alice = start(BOB, CAROL);
+    assertThat(submit(ALICE, PAD, WISH_NOW)).isEqualTo(SAVED);
+    type(alice, "a");
+
+    federation.runFor(ofSeconds(10));
+
+    var services = requireNonNull(federation.domain(C).leader().domain().services());
+    assertThat(services.ledger().conversation(PAD).stop()).isNotNull();
+    finish(C);
   }
 
   @Test
