@@ -11,7 +11,8 @@ Tags: quick
 from typing import Any
 
 from access import give
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, within
+from rig import (LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, steadily,
+                 within)
 from shards import allow_splits, split
 from sockets import Socket
 from upgrades import finish, install
@@ -81,16 +82,21 @@ def story(rig: Rig) -> str | None:
         code, body = gamma.api("cat", "GET", f"/conversations/{forced}")
         return code == 200 and body["copy"]["state"] == "stopped"
 
+    def left_out_of(reads_stopped_copy: bool) -> int:
+        """0.5.0 fetches the raise again, and counts that copy as behind until somebody reads it."""
+        def ask() -> tuple[int, Any]:
+            if reads_stopped_copy:
+                is_stopped()
+            return gamma.api("cat", "GET", f"/conversations/{late}")
+        return steadily(ask)[0]
+
     def fault_while_old(when: str) -> str | None:
         if not within(60, is_stopped):
             return f"{when}, Cat reads {gamma.api('cat', 'GET', f'/conversations/{forced}')}"
         inbox = {one["id"] for one in gamma.save("cat", "GET", "/conversations")["conversations"]}
         if inbox != {plain, forced, theirs, "beta.test/next"}:
             return f"{when}, Cat's inbox has {inbox}"
-        # 0.5.0 fetches the raise again, and counts that copy as behind until somebody reads it.
-        denied = when != "midway" and within(60, lambda: is_stopped() and gamma.api(
-            "cat", "GET", f"/conversations/{late}")[0] == 404)
-        if not denied and (code := gamma.read("cat", late)) != 404:
+        if (code := left_out_of(reads_stopped_copy=when != "midway")) != 404:
             return f"{when}, Cat gets {code} for what she was left out of"
         gamma.post("cat", plain, when)
         return None

@@ -33,13 +33,13 @@ public final class Auditor implements Ledger.Listener {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
-    if (copy.hosted() || copy.pinned()) {
+    if (copy.hosted()) {
       return;
     }
     if (segment.endsAtRaise() && DomainLevels.own(ledger.format()) < Levels.NEWEST) {
       raised.add(copy.id());
     }
-    if (raised.contains(copy.id()) || copy.unchecked() >= UNCHECKED_VERSIONS) {
+    if (raised.contains(copy.id()) || (!copy.pinned() && copy.unchecked() >= UNCHECKED_VERSIONS)) {
       if (due.add(copy.id()) && due.size() == 1) {
         background.add(this::step, this::next);
       }
