@@ -40,6 +40,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Several homes: dividing the peers among shards](several-homes.md) | |
 | [A thousand peers](a-thousand-peers.md) | |
 | [The largest domain, on separate machines](the-largest-domain-on-separate-machines.md) | |
+| [The baseline of 0.6.0 at full size](full-size-baseline.md) | |
 | [The same accounts in every shard](account-feed.md) | |
 | [Backups, restores and recovery of several shards](backups-of-several-shards.md) | |
 | [A shard that goes back](a-shard-that-goes-back.md) | |
@@ -124,7 +125,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | Entry | Overturned |
 |---|---|
 | [A failover is cheap; its clients are not](failover-storm.md) | Clients now move, [leader-without-clients](leader-without-clients.md), and silence is noticed sooner, [a-new-leaders-first-second](a-new-leaders-first-second.md). |
-| [A leader without clients](leader-without-clients.md) | |
+| [A leader without clients](leader-without-clients.md) | When clients move: [clients-that-stay](clients-that-stay.md). |
+| [Clients that stay, and three other storms](clients-that-stay.md) | |
 | [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | A second socket was built after all: [standby-sockets](standby-sockets.md). |
 | [Standby sockets, and resuming the idle last](standby-sockets.md) | |

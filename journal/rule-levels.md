@@ -74,8 +74,19 @@ The host walks the participants twice, once in a conversation's life. A wish tha
 - A laggard that has written cannot be called `outdated`, or a host could depose its owners. So only the owner who left it behind has been told.
 - No delta of a user needs level 2 yet. The first that does must be refused by its own server below that level, and be held back from a host that has gone back.
 
-## Open
+## A raise that nobody read
 
 `levels_beside_the_last_release` was right in four runs, and then wrong in a whole run of the tests. Midway through its upgrade, the old domain answered 503 for 62 s, in place of 404, for the conversation that it had been left out of.
-An earlier run had repeated a call for 14 s after the same message. The cause has not been found. The first thing to look at: a stranger's 404 waits until no copy of that host may be behind (`HostQuestion.isFinal`),
-and the copy that was left at a raise may count as behind while it is fetched again after a restart. If so, that domain's other 404s for that host wait too.
+A stranger's 404 waits until no copy of that host may be behind. The stopped copy had been fetched again up to the raise, and nobody was reading it, so it was not checked, and counted as behind the true head.
+`Auditor` now checks such a raise at once. It remembers that only in memory, so a restart just then can still miss it. 0.5.0 cannot be changed, so in its steps the case now reads the stopped copy while it waits.
+
+## Open
+
+A second reader found the simulation's checker too lenient since levels came:
+
+- Any domain may stop at a raise, not only one that was old.
+- Nothing checks that a wish was refused, or a standing given, because some domain was old.
+- A latecomer's denials are excused for ever, not only until it has caught up.
+- Any restore of a latecomer excuses `DIVERGED`. Seed 774 passed only for that, so it is probably a wrong answer of the server's.
+
+`FileCheck.isKeptFrom` is too lenient as well. It uses the product's own limits, and excuses a file that was deleted after its reader came.
