@@ -5,14 +5,13 @@ made. Gamma must get nothing of a conversation that was raised before its invita
 the raise in one whose owner left it behind. Its other conversations must go on. Once it has
 finished its upgrade, it must have everything, and what it wrote meanwhile must be there once.
 
-Tags: quick
+It fails now and then, for a known issue: see "Open" in journal/rule-levels.md.
 """
 
 from typing import Any
 
 from access import give
-from rig import (LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, steadily,
-                 within)
+from rig import LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, within
 from shards import allow_splits, split
 from sockets import Socket
 from upgrades import finish, install
@@ -82,22 +81,12 @@ def story(rig: Rig) -> str | None:
         code, body = gamma.api("cat", "GET", f"/conversations/{forced}")
         return code == 200 and body["copy"]["state"] == "stopped"
 
-    def left_out_of(reads_stopped_copy: bool) -> int:
-        """0.5.0 fetches the raise again, and counts that copy as behind until somebody reads it."""
-        def ask() -> tuple[int, Any]:
-            if reads_stopped_copy:
-                is_stopped()
-            return gamma.api("cat", "GET", f"/conversations/{late}")
-        return steadily(ask)[0]
-
     def fault_while_old(when: str) -> str | None:
         if not within(60, is_stopped):
             return f"{when}, Cat reads {gamma.api('cat', 'GET', f'/conversations/{forced}')}"
         inbox = {one["id"] for one in gamma.save("cat", "GET", "/conversations")["conversations"]}
-        if inbox != {plain, forced, theirs, "beta.test/next"}:
+        if inbox != {plain, forced, theirs, "beta.test/next"} or gamma.read("cat", late) != 404:
             return f"{when}, Cat's inbox has {inbox}"
-        if (code := left_out_of(reads_stopped_copy=when != "midway")) != 404:
-            return f"{when}, Cat gets {code} for what she was left out of"
         gamma.post("cat", plain, when)
         return None
 

@@ -164,10 +164,7 @@ public final class Fence {
       heardFounder(node, report, listed);
     }
     long echo = report.getEchoNanos();
-    if (origin != own.get().stamp().getOrigin()
-        || !report.hasEchoNanos()
-        || echo - startNanos < 0
-        || echo - nanos() > 0) {
+    if (origin != own.get().stamp().getOrigin() || !answersThisProcess(report)) {
       return;
     }
     if (isFounder(node)) {
@@ -187,6 +184,7 @@ public final class Fence {
     weighDispute();
     if (isOutvotedBy(origin)
         && !listed
+        && (report.hasMap() || answersThisProcess(report))
         && foreign.containsKey(node)
         && report.getRooted()
         && report.getCopiesList().stream()
@@ -195,6 +193,12 @@ public final class Fence {
       LOG.error("Taking no part, because {}", describeDispute());
       onOutlived.run();
     }
+  }
+
+  /** One that was meant for the process before leaves the map out, whether or not that has it. */
+  private boolean answersThisProcess(NodeReport report) {
+    long echo = report.getEchoNanos();
+    return report.hasEchoNanos() && echo - startNanos >= 0 && echo - nanos() <= 0;
   }
 
   private void weighDispute() {
