@@ -197,11 +197,18 @@ test("typing goes on in a message that someone deletes, which goes if it is left
   await bob.sees("once more");
 });
 
+/** Stops the clock by which the page times pauses, so much later than it stands. */
+const holdTimers = ({ page }: Person, laterMs = 0) =>
+  page.evaluate((ms) => {
+    const nowMs = performance.now() + ms;
+    performance.now = () => nowMs;
+  }, laterMs);
+
 test("typing that runs on after losing the right to edit starts no shortcut", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("one"));
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.point(0, "one");
-  await bob.page.clock.setFixedTime(Date.now());
+  await holdTimers(bob);
   await bob.type(" o");
   await bob.hasStatus("Saved");
   conversation.edit((edits) => edits.setParticipant(BOB, "reader"));
@@ -209,7 +216,7 @@ test("typing that runs on after losing the right to edit starts no shortcut", as
   await bob.type("cc");
   expect(await bob.page.getByRole("dialog").count()).toBe(0);
 
-  await bob.page.clock.setFixedTime(Date.now() + 60_000);
+  await holdTimers(bob, 3000);
   await bob.type("c");
   await bob.page.getByRole("dialog").waitFor();
 });
@@ -229,7 +236,7 @@ test("undo among others", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("Note: "));
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
   // A pause in typing would start a new step to undo, so Bob's clock stands still.
-  await bob.page.evaluate((nowMs) => void (Date.now = () => nowMs), Date.now());
+  await holdTimers(bob);
   await bob.point(0, "Note: ");
   await bob.press("Control+z");
   await bob.type("the disk is full");
@@ -251,7 +258,7 @@ test("the page holds still", async () => {
     for (let i = 0; i < 150; i++) edits.post(`Message ${i}`);
     edits.post(lines);
   });
-  const carol = await Person.arrive(CAROL, conversation.id, { cuttable: true });
+  const carol = await Person.arrive(CAROL, conversation.id);
   const bob = await Person.arrive(BOB, conversation.id);
   const last = -1;
   await bob.point(last, "Line 118.");
@@ -281,7 +288,7 @@ test("the page holds still", async () => {
   expect(await topOf()).toBe(top);
   expect(await bob.page.evaluate(() => getSelection()?.toString())).toBe("mine");
   await expect.poll(() => bob.aroundCaret("carol")).toEqual(["Line 70.", ""]);
-  carol.linked = false;
+  await carol.page.close();
   await caret.waitFor({ state: "detached" });
   expect(await topOf()).toBe(top);
 });
