@@ -24,7 +24,12 @@ end_if_failed() {
     cat "${mark%.FAILED}.log"
     failed+=("$(basename "$mark" .FAILED)")
   done
-  ((${#failed[@]} == 0)) || die "tests or checks failed: ${failed[*]}"
+  ((${#failed[@]} > 0)) || return 0
+  # Whoever sees only the end of a long output still learns which tests failed.
+  for mark in "${failed[@]}"; do
+    grep -aE -m8 -A1 ' FAIL |^FAILED|<<< (FAILURE|ERROR)' "$built/suites/$mark.log" | cut -c-300 || true
+  done
+  die "tests or checks failed: ${failed[*]}"
 }
 
 timed() {

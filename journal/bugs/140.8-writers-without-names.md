@@ -6,6 +6,8 @@
 
 **Fix.** Authors go first in the first two. A host keeps up to 1,000 writers' names besides each member's share, and a member takes 3,000 names from its host in place of 2,000. Only the document knows the authors, so it is loaded, but only where a list would be cut. No message between domains changed.
 
-**Test.** `NamesTest.writersHaveNamesAmongMoreReadersThanAreNamed`, which failed before.
+The first fix asked the leader's document, which at a member is only as new as that node has checked. Its test passed while the leader happened to be the writers' node, and failed in CI. The document is now brought up to date first, in slices.
+
+**Test.** `NamesTest.writersHaveNamesAmongMoreReadersThanAreNamed`, whose writers use a node that does not lead. It failed before each fix.
 
 **Cost.** Past 1,000 writers of one domain, or 1,000 of all the host's members, some still have no name. A host or member on 0.5.0 cuts as before.

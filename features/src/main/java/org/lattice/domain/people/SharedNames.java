@@ -15,12 +15,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
+import org.lattice.document.NoRoomException;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.PeopleProto.KnownNames;
@@ -29,6 +31,7 @@ import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Rank;
 
 /** Any shard's way to the names of a conversation's people in other domains. */
 public final class SharedNames {
@@ -115,7 +118,7 @@ public final class SharedNames {
             .anyMatch(home -> !home.equals(ledger.domain()) && !untold.contains(home));
   }
 
-  CompletableFuture<KnownNames> told(String conversation, boolean mayBeOld) {
+  public CompletableFuture<KnownNames> told(String conversation, boolean mayBeOld) {
     if (ledger.format() < AccountRows.FORMAT_WITH_PEOPLE) {
       return completedFuture(KnownNames.getDefaultInstance());
     }
@@ -180,6 +183,20 @@ public final class SharedNames {
     var room = new CompletableFuture<Void>();
     if (!ledger.documents().mayAdvance(copy, () -> room.complete(null))) {
       return room.thenCompose(_ -> stored(question));
+    }
+    try {
+      // A followed document is only as new as this node has had reason to check.
+      if (ledger.documents().advance(copy)) {
+        loop.work(
+            Rank.AWAITED,
+            () -> {
+              room.complete(null);
+              return false;
+            });
+        return room.thenCompose(_ -> stored(question));
+      }
+    } catch (Documents.FailedCheck | NoRoomException _) {
+      return completedFuture(stored(copy, Set.of()));
     }
     Conversation document = ledger.documents().of(copy);
     return completedFuture(

@@ -138,8 +138,12 @@ class NamesTest {
     far.await(pad, 1);
     List<String> writers = new ArrayList<>();
     for (String domain : List.of("a.test", "b.test")) {
+      // The leader tells the names, and has no reason to read what was typed at another node.
+      LocalDomain home = federation.domain(domain);
+      URI leader = home.leader().orElseThrow().url();
+      URI other = home.urls().stream().filter(url -> !url.equals(leader)).findFirst().orElseThrow();
       for (int i = 0; i < 12; i++) {
-        Program writer = person("writer" + i + "@" + domain, "Writer");
+        Program writer = person("writer" + i + "@" + domain, "Writer").through(other);
         owner.call("PUT " + pad + "/participants/" + writer.address(), "{'role':'editor'}").ok();
         writer.await(pad, 1);
         writer.call("POST " + pad + "/messages", "{'text':'Hello'}").ok();
