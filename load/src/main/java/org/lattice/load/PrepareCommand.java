@@ -51,7 +51,7 @@ final class PrepareCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Prepared %d machines, on ports %d to %d. A worker will hold %d clients.%n",
+            "Prepared %d machines, on ports %d to %d. A worker will hold %d clients on average.%n",
             inventory.machines().size(),
             basePort,
             basePort + inventory.portCount(plan.scenario().domains()) - 1,

@@ -2,10 +2,6 @@ package org.lattice.load.plan;
 
 /** The part of a run's load that falls to worker {@code index} of {@code workers}. */
 public record Share(int index, int workers) {
-  public boolean plays(ClientPlan client) {
-    return client.index() % workers == index;
-  }
-
   /** Whether it makes the domain's accounts, and creates and fills what the domain hosts. */
   public boolean tends(int domain) {
     return domain % workers == index;

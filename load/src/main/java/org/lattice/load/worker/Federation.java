@@ -19,6 +19,7 @@ import org.lattice.client.ClientTransport;
 import org.lattice.client.Credentials;
 import org.lattice.client.net.WebSocketTransport;
 import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.fleet.Seating;
 import org.lattice.load.plan.Naming;
 import org.lattice.network.NettyLoop;
 import org.lattice.node.ClientTls;
@@ -60,10 +61,10 @@ final class Federation {
     }
   }
 
-  /** Account k starts at node k mod nodes. A failed node's clients spread over the others. */
+  /** A failed node's clients spread over the others. */
   Client.Settings settings(int domain, int account) {
     var urls = new ArrayList<>(domains.get(domain).urls());
-    Collections.rotate(urls, -(account % urls.size()));
+    Collections.rotate(urls, -Seating.firstNode(account, urls.size()));
     if (account / urls.size() % 2 == 1) {
       Collections.reverse(urls.subList(1, urls.size()));
     }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.load.audit.Audit;
 import org.lattice.load.fleet.RunFolder;
+import org.lattice.load.fleet.Seating;
 import org.lattice.load.fleet.Sharding;
 import org.lattice.load.measure.Activity;
 import org.lattice.load.measure.CaughtUp;
@@ -62,7 +63,8 @@ final class Worker implements Part {
     timeline = context.timeline();
     // The plan lists clients domain by domain. Connecting in that order would busy one at a time.
     List<ClientPlan> clients =
-        new ArrayList<>(context.plan().clients().stream().filter(context.share()::plays).toList());
+        Seating.playedBy(
+            job.index(), context.plan().clients(), context.run().inventory(), scenario);
     Collections.shuffle(clients, new Random(scenario.seed()));
     // Real clients do not wait for each other's devices, so an arriving crowd has its own threads.
     var byLateness =
