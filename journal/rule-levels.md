@@ -38,7 +38,7 @@ A host at level 1 would save the wish and do nothing, so the writer's own server
 | **The raise too** | Chosen. 0.5.0 refuses it, and stops that one conversation, which it can do for any length of time. A node of 0.6.0 does the same until the upgrade is finished, so that it can still go back. |
 
 The first version answered a laggard's wants with the raise as the head. Three of 105 random runs with wishes then failed alike: a follower had been restored to a backup from before its upgrade,
-and told a client that held later versions that its history had diverged. Answers now have the true head.
+and told a client that held later versions that its history had diverged. Answers were given the true head, which was a mistake: see below.
 
 A domain that first came after the raise gets nothing, or its operator would see a stopped conversation that none of its people is in.
 The raise's version and those latecomers are kept with the conversation's members, so a keystroke pays one comparison for each recipient.
@@ -74,22 +74,31 @@ The host walks the participants twice, once in a conversation's life. A wish tha
 - A laggard that has written cannot be called `outdated`, or a host could depose its owners. So only the owner who left it behind has been told.
 - No delta of a user needs level 2 yet. The first that does must be refused by its own server below that level, and be held back from a host that has gone back.
 
-## A raise that nobody read
+## 503 in place of 404
 
-`levels_beside_the_last_release` was right in four runs, and then wrong in a whole run of the tests. Midway through its upgrade, the old domain answered 503 for 62 s, in place of 404, for the conversation that it had been left out of.
-A stranger's 404 waits until no copy of that host may be behind. Our guess was that the stopped copy had been fetched again up to the raise, and that with nobody reading it, it was not checked, and counted as behind.
-That can happen, and `LevelsTest` showed it, so `Auditor` now checks such a raise at once. It remembers that only in memory, so a restart just then can still miss it.
+`levels_beside_the_last_release` was wrong now and then. The old domain answered 503 for over a minute, in place of 404, for the conversation that it had been left out of.
+A stranger's 404 waits until no copy of that host may be behind. There were two causes, and each hid the other.
 
-## Open
+**A raise that nobody reads is stored unchecked, and the true head made that copy behind for ever.** The first fix had `Auditor` check such a raise at once. A restart could miss it, and 0.5.0 could not be given it:
+once the second cause was gone, the case failed in two of three runs on a busy machine, both times on 0.5.0. So the host names the raise as the head again, and that part of `Auditor` is deleted.
+The restored follower is mended where it went wrong: it calls a client's history diverged only once it has *checked* all that the host names, and a raise fails that check.
+A follower that has gone back to 0.5.0 itself can still say so, in the moment before it has fetched the raise. Its client keeps its unsaved text.
 
-**That was not the whole cause.** With the fix, the case passed once and then failed in the same way, on a busy machine, while the copy stayed stopped throughout. Next we would look at `LatestChange`,
-which may doubt the host for as long as its latest change is one that this domain cannot have. The case is unchanged, but no longer among the quick ones, so `./lattice test` does not run it until this is fixed.
+**A stopped copy fetched its raise again and again.** Each time it became its host's `LatestChange`. A stopped one can show nothing about a rollback, so the follower compared everything, and began the link anew 5 s later, by when the raise had come again.
+It needed the raise to be the latest change at a restart, which in the case depended on whether a position had been stored in the last second. `Appender` now leaves a raise at which the copy is stopped.
+A host whose latest change breaks a rule can keep that circle going too, for as long as someone reads that conversation. It harms only the copies of that host.
 
-A second reader found the simulation's checker too lenient since levels came:
+`LevelsTest.aCopyThatIsLeftBehindKeepsNoOtherInDoubt` tells both stories.
 
-- Any domain may stop at a raise, not only one that was old.
-- Nothing checks that a wish was refused, or a standing given, because some domain was old.
-- A latecomer's denials are excused for ever, not only until it has caught up.
-- Any restore of a latecomer excuses `DIVERGED`. Seed 774 passed only for that, so it is probably a wrong answer of the server's.
+## The checker had been weakened
 
-`FileCheck.isKeptFrom` is too lenient as well. It uses the product's own limits, and excuses a file that was deleted after its reader came.
+| It excused | Now |
+|---|---|
+| Any domain's stop at a raise | Only that of one that has been at level 1 |
+| Any refusal of a wish, and any standing `outdated` | Each domain that is named has been at level 1, or, in a refusal, has not been heard. |
+| A latecomer's denials, for ever | Only `NOT_FOUND`, and only if its domain was at level 1 after the client asked |
+| `DIVERGED`, after any restore of a latecomer | Never |
+| A file that the product's own rule kept from a reader | The domain's earliest reader is asked, and must get any file that the text has had since they came. |
+
+Seed 774 had passed only for the fourth, and was a wrong answer. A latecomer that is restored to before its upgrade hears from the host what a stranger would, and took the conversation for lost.
+It cannot tell the two apart, so until its upgrade is finished again it lets such a client wait. The seed has since come to tell another story, so `LevelsTest.aClientOutlastsItsDomainsReturnToBeforeTheUpgrade` keeps this one.

@@ -5,7 +5,7 @@ made. Gamma must get nothing of a conversation that was raised before its invita
 the raise in one whose owner left it behind. Its other conversations must go on. Once it has
 finished its upgrade, it must have everything, and what it wrote meanwhile must be there once.
 
-It fails now and then, for a known issue: see "Open" in journal/rule-levels.md.
+Tags: quick
 """
 
 from typing import Any
@@ -85,8 +85,10 @@ def story(rig: Rig) -> str | None:
         if not within(60, is_stopped):
             return f"{when}, Cat reads {gamma.api('cat', 'GET', f'/conversations/{forced}')}"
         inbox = {one["id"] for one in gamma.save("cat", "GET", "/conversations")["conversations"]}
-        if inbox != {plain, forced, theirs, "beta.test/next"} or gamma.read("cat", late) != 404:
+        if inbox != {plain, forced, theirs, "beta.test/next"}:
             return f"{when}, Cat's inbox has {inbox}"
+        if (read := gamma.read("cat", late)) != 404:
+            return f"{when}, Cat gets {read} for what she was left out of"
         gamma.post("cat", plain, when)
         return None
 

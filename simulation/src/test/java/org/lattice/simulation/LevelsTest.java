@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
@@ -233,17 +235,48 @@ class LevelsTest {
     federation.await("it goes on", ofSeconds(30), () -> text(carol).equals(">cha"));
   }
 
-  @Test
-  void aCopyThatIsLeftBehindStopsThoughNobodyReadsIt() {
+  @ParameterizedTest(name = "read: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCopyThatIsLeftBehindKeepsNoOtherInDoubt(boolean read) {
     OpenConversation alice = start(BOB, CAROL);
     assertThat(submit(ALICE, PAD, WISH_NOW)).isEqualTo(SAVED);
     type(alice, "a");
-
+    if (read) {
+      federation.user(CAROL).client().open(PAD, new ConversationListener() {});
+    }
     federation.runFor(ofSeconds(10));
 
+    federation.domain(C).nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(30));
+
     var services = requireNonNull(federation.domain(C).leader().domain().services());
-    assertThat(services.ledger().conversation(PAD).stop()).isNotNull();
+    for (int look = 0; look < 600; look++) {
+      federation.runFor(ofMillis(100));
+      assertThat(services.copies().targets().mayBeBehind("a.test/other")).isFalse();
+    }
+    assertThat(federation.user(CAROL).open("a.test/other").isClosed()).isTrue();
+  }
+
+  @ParameterizedTest(name = "came late: {0}")
+  @ValueSource(booleans = {false, true})
+  void aClientOutlastsItsDomainsReturnToBeforeTheUpgrade(boolean cameLate) {
+    OpenConversation alice = cameLate ? start(BOB) : start(BOB, CAROL);
+    ByteString backup = backUp(C);
     finish(C);
+    federation.runFor(ofSeconds(10));
+    assertThat(submit(ALICE, PAD, WISH)).isEqualTo(SAVED);
+    assertThat(submit(ALICE, PAD, new Op.SetParticipant(CAROL, Role.OWNER))).isEqualTo(SAVED);
+    type(alice, "x");
+    converge();
+    OpenConversation carol = federation.user(CAROL).open(PAD);
+
+    federation.domain(C).restore(backup, SimulatedDomain.NODES);
+    type(alice, "y");
+    federation.runFor(ofMinutes(2));
+    assertThat(text(carol)).isEqualTo(">x");
+
+    finish(C);
+    federation.await("it goes on", ofSeconds(60), () -> text(carol).equals(">xy"));
   }
 
   @Test

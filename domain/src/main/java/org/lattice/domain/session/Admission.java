@@ -11,6 +11,7 @@ import java.util.Set;
 import org.lattice.document.Conversation;
 import org.lattice.document.Crowd;
 import org.lattice.document.Leap;
+import org.lattice.document.Levels;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.current.HostQuestion;
@@ -18,6 +19,7 @@ import org.lattice.domain.current.Targets;
 import org.lattice.domain.current.Waits;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.session.Viewer.State;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto;
@@ -162,7 +164,7 @@ final class Admission {
     } else if (!viewer.session.knowsRulesOf(document)) {
       viewer.close(Closed.Cause.OUTDATED);
     } else if (document.version() < viewer.open.getVersion()) {
-      awaitVersion(viewer);
+      awaitVersion(viewer, document);
     } else if (awaitsRest(viewer, document)) {
       news.atMost(SILENCE_NANOS);
     } else if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
@@ -179,7 +181,9 @@ final class Admission {
 
   /** Closes one whom the history up to a version does not admit, unless more of it may. */
   private void turnAway(Viewer viewer, long version) {
-    if (!askHost(viewer).allowsDenial(version) && !(copy.stop() != null && takesPart(viewer))) {
+    if (mayBeWithheld(viewer)
+        || (!askHost(viewer).allowsDenial(version)
+            && !(copy.stop() != null && takesPart(viewer)))) {
       news.atMost(SILENCE_NANOS);
     } else if (!viewer.resumes() || viewer.open.getVersion() == 0) {
       viewer.close(Closed.Cause.NOT_FOUND);
@@ -188,6 +192,19 @@ final class Admission {
       boolean lost = viewer.asStranger != null && parts.ledger().cache().restores().any();
       viewer.close(lost ? Closed.Cause.DIVERGED : Closed.Cause.REMOVED);
     }
+  }
+
+  /**
+   * A restore may have undone the upgrade that the viewer's conversation needs. Until that is
+   * finished again, its host answers as if it had none such.
+   */
+  private boolean mayBeWithheld(Viewer viewer) {
+    return viewer.asStranger != null
+        && viewer.resumes()
+        && viewer.open.getVersion() > 0
+        && !copy.hosted()
+        && parts.ledger().cache().restores().any()
+        && DomainLevels.own(parts.ledger().format()) < Levels.NEWEST;
   }
 
   /** Whether the viewer may know of the copy, which need not hold its invitation yet. */
@@ -204,13 +221,15 @@ final class Admission {
         && view.isFollowing();
   }
 
-  /** A version that once was, and that the host lacks, would be given to another entry. */
-  private void awaitVersion(Viewer viewer) {
-    long version = viewer.open.getVersion();
-    if (version <= copy.version()) {
+  /**
+   * A version that once was, and that the host lacks, would be given to another entry. The host's
+   * head counts only once it is checked, since it may be a raise, beyond which nothing is named.
+   */
+  private void awaitVersion(Viewer viewer, Conversation document) {
+    if (viewer.open.getVersion() <= copy.version()) {
       return;
     }
-    boolean hostLacksIt = askHost(viewer).endsBy(version - 1);
+    boolean hostLacksIt = askHost(viewer).endsBy(document.version());
     if (hostLacksIt
         && copy.stop() == null
         && (viewer.resumes() || parts.ledger().cache().restores().any())) {

@@ -58,7 +58,7 @@ public class Appender {
     /** It brings nothing for the log. */
     record Known() implements Outcome {}
 
-    /** The host signed it, and it contradicts our history. One of the two will be stopped. */
+    /** It cannot be taken, and the copy is stopped, or will be. It is asked for after a rest. */
     record Conflicts() implements Outcome {}
 
     record NeedsSigners(List<Signatures.Claim> claims) implements Outcome {}
@@ -121,6 +121,9 @@ public class Appender {
       boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
+    if (isStoppedAtRaise(copy, segment)) {
+      return Outcome.CONFLICTS;
+    }
     Seam seam = copy.endsAtCut() ? seams.get(copy.id()) : null;
     if (seam != null) {
       try {
@@ -158,6 +161,18 @@ public class Appender {
     }
     // Checking here spares the siblings, when this node would have to check anyway.
     return log(copy, received, copy.pinned() || suspect, hurried);
+  }
+
+  /**
+   * Logging that raise again would lift the stop until the next check, and make the copy its host's
+   * {@link LatestChange}, whose stop has the link begun anew.
+   */
+  private boolean isStoppedAtRaise(ConversationCopy copy, Segment segment) {
+    return copy.stop() != null
+        && DomainLevels.own(term.ledger().format()) < Levels.NEWEST
+        && segment.end() == copy.version() + 1
+        && segment.endsAtRaise()
+        && segment.hashAt(copy.version()).equals(copy.hash());
   }
 
   /** Whether the segment fits the history up to {@link #proposed}. */

@@ -514,14 +514,9 @@ final class HistoryFeed {
   }
 
   private Answer.Builder answer(Want want, ConversationCopy copy, long readable) {
-    // A member that stops at a raise must not take the versions after that for lost.
-    long version =
-        readable > 0 && copy.hosted()
-            ? copy.members().readable(link.peer(), copy.version())
-            : readable;
-    Head.Builder head = Head.newBuilder().setConversation(copy.id()).setVersion(version);
-    if (version > 0 && want.getWantsHash()) {
-      head.setHash(ledger.histories().hashAt(copy, version));
+    Head.Builder head = Head.newBuilder().setConversation(copy.id()).setVersion(readable);
+    if (readable > 0 && want.getWantsHash()) {
+      head.setHash(ledger.histories().hashAt(copy, readable));
     }
     boolean recovering = ledger.isRecovering();
     if (readable == 0 && !recovering) {

@@ -1,10 +1,7 @@
 package org.lattice.domain.ledger;
 
-import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.lattice.document.Levels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
@@ -13,9 +10,6 @@ import org.lattice.protocol.Segment;
 /**
  * Keeps followed conversations quick to open. History that nobody here is reading is only stored;
  * once enough has piled up, this checks it in bulk, where a few signatures cover a whole block.
- *
- * <p>A raise that this domain cannot follow is checked at once. Its copy would otherwise count as
- * behind and not as stopped, and answers that wait for all of that host's copies would never come.
  */
 public final class Auditor implements Ledger.Listener {
   private static final int UNCHECKED_VERSIONS = 2048;
@@ -23,7 +17,6 @@ public final class Auditor implements Ledger.Listener {
   private final BackgroundWork background;
   private final Consumer<Command> leader;
   private final LinkedHashSet<String> due = new LinkedHashSet<>();
-  private final Set<String> raised = new HashSet<>();
 
   public Auditor(Loop loop, Ledger ledger, Consumer<Command> leader) {
     this.ledger = ledger;
@@ -33,13 +26,7 @@ public final class Auditor implements Ledger.Listener {
 
   @Override
   public void appended(ConversationCopy copy, Segment segment) {
-    if (copy.hosted()) {
-      return;
-    }
-    if (segment.endsAtRaise() && DomainLevels.own(ledger.format()) < Levels.NEWEST) {
-      raised.add(copy.id());
-    }
-    if (raised.contains(copy.id()) || (!copy.pinned() && copy.unchecked() >= UNCHECKED_VERSIONS)) {
+    if (!copy.hosted() && !copy.pinned() && copy.unchecked() >= UNCHECKED_VERSIONS) {
       if (due.add(copy.id()) && due.size() == 1) {
         background.add(this::step, this::next);
       }
@@ -57,7 +44,7 @@ public final class Auditor implements Ledger.Listener {
     }
     try {
       // The tail is left to become a block, which is cheaper to check.
-      if ((raised.contains(copy.id()) || copy.version() - copy.unchecked() < copy.storedVersion())
+      if (copy.version() - copy.unchecked() < copy.storedVersion()
           && ledger.documents().advance(copy)) {
         return true;
       }
@@ -69,7 +56,7 @@ public final class Auditor implements Ledger.Listener {
   }
 
   private boolean next() {
-    raised.remove(due.removeFirst());
+    due.removeFirst();
     return !due.isEmpty();
   }
 }

@@ -7,16 +7,13 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
-import org.lattice.document.Levels;
 import org.lattice.document.Refusal;
+import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -40,21 +37,20 @@ public final class Checker implements Observer {
   private final Trace trace;
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, Integer> restores = new HashMap<>();
-
-  /** The domains that have at some time been at the first rule level. */
-  private final Set<String> outdated = new HashSet<>();
-
+  private final LevelWatch levels;
   private final Hasher fingerprint = Hashing.murmur3_128().newHasher();
 
   /** Starts to watch a federation that has not run yet. */
   public Checker(Federation federation, Trace trace) {
     this.federation = federation;
     this.trace = trace;
+    this.levels = new LevelWatch(this::nanos);
     federation.observe(this);
   }
 
   public History history(String conversation) {
-    return histories.computeIfAbsent(conversation, id -> new History(id, federation::isEnrolled));
+    return histories.computeIfAbsent(
+        conversation, id -> new History(id, federation::isEnrolled, levels::wasEverOld));
   }
 
   public Collection<History> histories() {
@@ -83,9 +79,7 @@ public final class Checker implements Observer {
         new Ledger.Listener() {
           @Override
           public void applying(Round round) {
-            if (DomainLevels.own(round.getFormat()) == Levels.FIRST) {
-              outdated.add(ledger.domain());
-            }
+            levels.applying(node, ledger, round.getFormat());
           }
 
           @Override
@@ -100,33 +94,45 @@ public final class Checker implements Observer {
           @Override
           public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
             trace.add(() -> node + " refuses " + Trace.describe(refusal));
-            if (copy.hosted() && !isLeftBehind(node, ledger)) {
-              var verdict = new History.Verdict(refusal.getCode(), copy.version());
-              history(copy.id())
-                  .refusedByHost(Refusals.writer(refusal), refusal.getNumber(), verdict);
-            } else if (refusal.getCode().equals(Refusal.OUTDATED) && !isLeftBehind(node, ledger)) {
-              history(copy.id()).wishRefused(Refusals.writer(refusal), refusal.getNumber());
+            if (!isLeftBehind(node, ledger)) {
+              judge(ledger, copy, refusal);
             }
           }
 
           @Override
           public void stopChanged(ConversationCopy copy) {
             var stop = copy.stop();
-            if (stop != null && !isLeftAtRaise(copy.id(), stop)) {
+            if (stop != null && !isLeftAtRaise(ledger.domain(), copy.id(), stop)) {
               throw new BrokenPromise(node + " stopped " + copy.id() + ": " + stop.getReason());
             }
           }
         });
   }
 
-  /** Whether a host may have given the domain nothing, because it came after a raise. */
-  public boolean mayBeLeftOut(History history, String domain) {
-    return outdated.contains(domain) && history.cameAfterRaise(domain);
+  private void judge(Ledger ledger, ConversationCopy copy, FederationProto.Refusal refusal) {
+    History history = history(copy.id());
+    WriterId writer = Refusals.writer(refusal);
+    if (refusal.getCode().equals(Refusal.OUTDATED)
+        && !history.isRefusedFrom(writer, refusal.getNumber())
+        && history.wantsKnownLevel(writer, refusal.getNumber())) {
+      levels.checkNamed(ledger, refusal);
+    }
+    if (copy.hosted()) {
+      var verdict = new History.Verdict(refusal.getCode(), copy.version());
+      history.refusedByHost(writer, refusal.getNumber(), verdict);
+    } else if (refusal.getCode().equals(Refusal.OUTDATED)) {
+      history.wishRefused(writer, refusal.getNumber());
+    }
+  }
+
+  /** Whether its host may have given the domain nothing since then, as it came after a raise. */
+  boolean wasLeftOut(History history, String domain, long sinceNanos) {
+    return history.cameAfterRaise(domain) && levels.wasOldSince(domain, sinceNanos);
   }
 
   /** The one stop between honest domains. Convergence shows that it ends with the upgrade. */
-  private boolean isLeftAtRaise(String id, Stop stop) {
-    return history(id).isRaise(stop.getCut().getBadVersion());
+  private boolean isLeftAtRaise(String domain, String id, Stop stop) {
+    return levels.wasEverOld(domain) && history(id).isRaise(stop.getCut().getBadVersion());
   }
 
   /** It may commit the end of its log. A client that was shown any of that breaks a promise. */
@@ -149,6 +155,10 @@ public final class Checker implements Observer {
     histories.values().forEach(history -> history.restored(domain));
   }
 
+  long nanos() {
+    return federation.scheduler().nanos();
+  }
+
   Trace trace() {
     return trace;
   }
@@ -159,9 +169,6 @@ public final class Checker implements Observer {
 
   void saw(String address, ServerMessage message) {
     trace.add(() -> address + " gets " + Trace.describe(message));
-    fingerprint
-        .putLong(federation.scheduler().nanos())
-        .putString(address, UTF_8)
-        .putBytes(message.toByteArray());
+    fingerprint.putLong(nanos()).putString(address, UTF_8).putBytes(message.toByteArray());
   }
 }

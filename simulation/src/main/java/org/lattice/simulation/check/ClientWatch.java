@@ -35,6 +35,9 @@ final class ClientWatch implements ClientListener {
   /** For each unanswered Open, the newest version that the domain had shown anyone by then. */
   private final Map<String, Long> floors = new HashMap<>();
 
+  /** When each conversation was first opened, since it was last closed. */
+  private final Map<String, Long> openedNanos = new HashMap<>();
+
   /** For each open conversation, the version that the next update must follow. */
   private final Map<String, Long> positions = new HashMap<>();
 
@@ -58,6 +61,7 @@ final class ClientWatch implements ClientListener {
     switch (message.getKindCase()) {
       case HELLO -> {
         floors.clear();
+        openedNanos.clear();
         resumes.clear();
         refusedBeforeOpen.clear();
         positions.clear();
@@ -66,6 +70,7 @@ final class ClientWatch implements ClientListener {
       case OPEN -> {
         String id = message.getOpen().getConversation();
         floors.putIfAbsent(id, checker.history(id).shown(domain));
+        openedNanos.putIfAbsent(id, checker.nanos());
         if (message.getOpen().getHash().isEmpty()) {
           resumes.remove(id);
         } else {
@@ -227,9 +232,10 @@ final class ClientWatch implements ClientListener {
     }
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
-    // A restore may have taken such a domain back to before its upgrade, and its copy with it.
-    boolean lost = closed.getCause() == Closed.Cause.DIVERGED && checker.restores(domain) > 0;
-    if ((denied || lost) && checker.mayBeLeftOut(history, domain)) {
+    Long askedNanos = openedNanos.remove(history.id());
+    if (closed.getCause() == Closed.Cause.NOT_FOUND
+        && askedNanos != null
+        && checker.wasLeftOut(history, domain, askedNanos)) {
       return;
     }
     require(

@@ -1,5 +1,6 @@
 package org.lattice.simulation.check;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -64,7 +65,7 @@ public final class FileCheck {
       Optional<String> reader =
           history.document().participants().keySet().stream()
               .filter(address -> Names.isAt(address, domain.name()) && canTell(domain, file))
-              .findFirst();
+              .min(comparingLong(history::addedAt));
       for (int seat = 0; reader.isPresent() && seat < ShardMap.SEATS; seat++) {
         String where =
             "%s: file %s at seat %d of %s"
@@ -92,12 +93,14 @@ public final class FileCheck {
     return found.values().stream().filter(has -> has).count();
   }
 
-  /** Whether the copy has it, but it is not in the text, and the reader came later. */
+  /** Whether the copy has it, but the reader came later, and has never had it in the text. */
   private static boolean isKeptFrom(String reader, SimulatedDomain domain, int seat, Kept file) {
     String id = file.history().id();
     Services services = requireNonNull(copy(domain, seat, id).services());
-    return Attachment.find(file.history().document(), file.digest()) == null
-        && services.files().past().limits(id, reader)
+    long added = file.history().addedAt(reader);
+    return added > 1
+        && !file.history()
+            .holdsSomeTimeFrom(added, then -> Attachment.find(then, file.digest()) != null)
         && FileRows.find(services.ledger().store(), id, file.digest()) != null;
   }
 

@@ -24,7 +24,6 @@ import org.lattice.document.Op;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
-import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.Version;
 
@@ -37,6 +36,7 @@ public final class History {
 
   private final String id;
   private final Predicate<String> hasAccount;
+  private final Predicate<String> wasOld;
   private final Conversation document;
   private final List<Version> versions = new ArrayList<>();
   private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
@@ -72,7 +72,8 @@ public final class History {
    */
   record Verdict(String code, long byVersion) {}
 
-  History(String id, Predicate<String> hasAccount) {
+  History(String id, Predicate<String> hasAccount, Predicate<String> wasOld) {
+    this.wasOld = wasOld;
     this.hasAccount = hasAccount;
     this.id = id;
     this.document = Conversation.empty(id);
@@ -133,6 +134,23 @@ public final class History {
     return earlier.content();
   }
 
+  /** The version that last added the address. */
+  long addedAt(String address) {
+    return addedAt.getOrDefault(address, 0L);
+  }
+
+  /** Whether the document passes the test at this version or a later one. */
+  boolean holdsSomeTimeFrom(long version, Predicate<Conversation> test) {
+    Conversation then = Conversation.empty(id);
+    while (then.version() < head()) {
+      replay(then, at(then.version() + 1));
+      if (then.version() >= version && test.test(then)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   Conversation document() {
     return document;
   }
@@ -190,6 +208,11 @@ public final class History {
     }
   }
 
+  boolean wantsKnownLevel(WriterId writer, long number) {
+    LevelWish wish = LevelWish.in(sent(writer, number));
+    return wish != null && wish.level() <= Levels.NEWEST;
+  }
+
   boolean isRefusedFrom(WriterId writer, long number) {
     return refusedFrom.getOrDefault(writer, 0L) == number
         && document.lastNumber(writer) == number - 1;
@@ -211,7 +234,7 @@ public final class History {
 
   /** Whether the address was no participant at some version from this one on. */
   boolean wasOutside(String address, long since) {
-    return !takesPart(address) || addedAt.getOrDefault(address, 0L) > since;
+    return !takesPart(address) || addedAt(address) > since;
   }
 
   /** Whether the address was last invited before it had an account. */
@@ -295,15 +318,7 @@ public final class History {
                 : invitedTooEarly.add(set.address());
         everInvitedTooEarly.addAll(invitedTooEarly);
       } else if (op instanceof Op.SetStanding set) {
-        require(
-            set.standing() == Standing.PRESENT
-                || set.standing() == Standing.DISABLED
-                || set.standing() == Standing.OUTDATED
-                || everInvitedTooEarly.contains(set.address()),
-            "%s: %s has an account, but is called %s",
-            id,
-            set.address(),
-            set.standing());
+        require(deserves(set), "%s: %s is wrongly called %s", id, set.address(), set.standing());
       }
     }
     justifyRefusals();
@@ -346,6 +361,14 @@ public final class History {
                 id,
                 delta,
                 verdict.code()));
+  }
+
+  private boolean deserves(Op.SetStanding set) {
+    return switch (set.standing()) {
+      case PRESENT, DISABLED -> true;
+      case OUTDATED -> level() > Levels.FIRST && wasOld.test(Names.domainOf(set.address()));
+      default -> everInvitedTooEarly.contains(set.address());
+    };
   }
 
   private boolean deserves(Delta delta, String code) {

@@ -19,7 +19,6 @@ import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.User;
-import org.lattice.simulation.check.Checker;
 import org.lattice.simulation.check.History;
 import org.lattice.simulation.check.Trace;
 
@@ -169,17 +168,7 @@ final class Device implements ConversationListener {
 
   @Override
   public void closed(Closed.Cause cause) {
-    require(
-        cause != Closed.Cause.DIVERGED || tabs.values().stream().anyMatch(this::mayBeLeftOut),
-        "%s could not apply an update",
-        address);
-  }
-
-  /** The checker judges the server's reason for closing such a one. */
-  private boolean mayBeLeftOut(OpenConversation open) {
-    Checker checker = world.checker();
-    return open.isClosed()
-        && checker.mayBeLeftOut(checker.history(open.id()), Names.domainOf(address));
+    require(cause != Closed.Cause.DIVERGED, "%s could not apply an update", address);
   }
 
   private User connect() {
