@@ -1,8 +1,9 @@
 package org.lattice.domain.inner;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.InnerProto.Event;
@@ -10,17 +11,17 @@ import org.lattice.domain.proto.InnerProto.Pull;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
- * Has the hosted shards cut one kind of paced packet for one link, in turn and one at a time. A
- * packet is cut only when it may go, so the home never holds one back, and none is overtaken.
+ * Has the hosted shards cut one kind of paced packet for one link. A packet is cut only when it may
+ * go, so the home never holds one back, and none is overtaken.
  */
 final class Pulls implements PacedSender.Source {
   private final Link link;
   private final PacedSender paced;
   private final Traffic traffic;
   private final SequencedSet<Leg> waiting = new LinkedHashSet<>(2);
-  private @Nullable Asked asked;
 
-  private record Asked(Leg leg, Runnable done) {}
+  /** Each with what tells the pace that it has been cut. */
+  private final Map<Leg, Runnable> asked = new HashMap<>(2);
 
   Pulls(Link link, PacedSender paced, Traffic traffic) {
     this.link = link;
@@ -33,12 +34,21 @@ final class Pulls implements PacedSender.Source {
     carryOn();
   }
 
+  /**
+   * After a failover every shard has a little that is urgent. One after another, they would take a
+   * trip each through two full loops, so they share the turn.
+   */
   @Override
   public boolean sendNext(int bytes) {
-    if (asked == null && !waiting.isEmpty()) {
+    if (!mayAsk()) {
+      return false;
+    }
+    int legs = traffic == Traffic.URGENT ? waiting.size() : 1;
+    for (int i = 0; i < legs; i++) {
       Leg leg = waiting.removeFirst();
-      asked = new Asked(leg, paced.expect(traffic, bytes));
-      leg.tell(Event.newBuilder().setPull(Pull.newBuilder().setTraffic(traffic).setBytes(bytes)));
+      int share = Math.ceilDiv(bytes, legs);
+      asked.put(leg, paced.expect(traffic, share));
+      leg.tell(Event.newBuilder().setPull(Pull.newBuilder().setTraffic(traffic).setBytes(share)));
     }
     return false;
   }
@@ -50,9 +60,9 @@ final class Pulls implements PacedSender.Source {
 
   /** The leg has cut its packets, or will cut no more. */
   void done(Leg leg, boolean more) {
-    if (asked != null && asked.leg().equals(leg)) {
-      asked.done().run();
-      asked = null;
+    Runnable cut = asked.remove(leg);
+    if (cut != null) {
+      cut.run();
     }
     if (more) {
       waiting.add(leg);
@@ -62,8 +72,12 @@ final class Pulls implements PacedSender.Source {
     carryOn();
   }
 
+  private boolean mayAsk() {
+    return asked.isEmpty() && !waiting.isEmpty();
+  }
+
   private void carryOn() {
-    if (asked == null && !waiting.isEmpty()) {
+    if (mayAsk()) {
       link.addSource(this, traffic);
     }
   }
