@@ -357,7 +357,7 @@ export class Connection {
   /**
    * Tries each other node at once, and only then backs off. But a node that drops one client
    * may have dropped them all, so those that have been idle longest go later, and the
-   * more so in a large crowd.
+   * more so in a large crowd that few nodes share.
    */
   private fail(dropped = false): void {
     this.rotate(this.spare ? this.spareIndex : 1);
@@ -371,7 +371,8 @@ export class Connection {
       this.state === "connected" ? this.drops - EXCUSED_DROPS : 0,
     );
     const givingWay = dropped && rounds === 0 && this.state === "connected";
-    const spreadMs = SHORTEST_SPREAD_MS + this.watchdog.crowdMs / 4;
+    const eachNodesMs = this.watchdog.crowdMs / Math.max(2, this.nodes.length - 1);
+    const spreadMs = SHORTEST_SPREAD_MS + eachNodesMs / 2;
     const turnMs = givingWay ? Math.floor((spreadMs * this.idleMs()) / LONG_IDLE_MS) : 0;
     const waitMs =
       rounds === 0 ? turnMs : Math.min(MAX_RETRY_MS, FIRST_RETRY_MS * 2 ** (rounds - 1));

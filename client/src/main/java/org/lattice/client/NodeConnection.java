@@ -221,7 +221,7 @@ final class NodeConnection {
     } else {
       givingWay = inCrowd;
       if (givingWay) {
-        waitNanos = Redial.turnNanos(now - activeAt, watchdog.crowdNanos(), loop.random());
+        waitNanos = redial.turnNanos(now - activeAt, watchdog.crowdNanos(), loop.random());
       }
       setTimer(waitNanos, this::dial);
     }

@@ -79,12 +79,13 @@ final class Redial {
   /**
    * How long to wait after a node has dropped this client. It may have dropped them all, and the
    * next takes them as they come, so those that have been idle longest go last. A large crowd
-   * spreads further. It waits better here than in a node's queue, which a user who starts to type
-   * could not jump.
+   * spreads further, unless many nodes share it. It waits better here than in a node's queue, which
+   * a user who starts to type could not jump.
    */
-  static long turnNanos(long idleNanos, long crowdNanos, RandomGenerator random) {
+  long turnNanos(long idleNanos, long crowdNanos, RandomGenerator random) {
     double idleness = Math.min(1, (double) idleNanos / LONG_IDLE_NANOS);
-    long nanos = (long) (idleness * (SHORTEST_SPREAD_NANOS + crowdNanos / 4));
+    long eachNodesNanos = crowdNanos / Math.max(2, nodes.size() - 1);
+    long nanos = (long) (idleness * (SHORTEST_SPREAD_NANOS + eachNodesNanos / 2));
     return nanos / 2 + random.nextLong(nanos / 2 + 1);
   }
 

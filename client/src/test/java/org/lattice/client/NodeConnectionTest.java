@@ -6,6 +6,7 @@ import static org.lattice.client.World.NODES;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -332,6 +333,17 @@ class NodeConnectionTest {
     assertThat(bob.dialled).containsExactly("n0");
     world.pass(1300);
     assertThat(bob.client.isConnected()).isTrue();
+  }
+
+  @Test
+  void aCrowdThatManyNodesShareComesBackSooner() {
+    List<String> twelve = IntStream.range(0, 12).mapToObj(n -> "http://n" + n).toList();
+    bob.wire.session.send(message().setWelcome(Welcome.newBuilder().addAllNodes(twelve)));
+    world.pass(60_000);
+    bob.wire.receiver.received(heartbeat(10_000));
+    bob.wire.cut();
+    world.pass(900);
+    assertThat(bob.dialled).containsExactly("n0", "n1");
   }
 
   @Test
