@@ -43,6 +43,11 @@ public final class BackgroundWork {
     return new BackgroundWork(loop, Rank.AWAITED);
   }
 
+  /** For work that a keystroke waits for. It takes all the time that other keystrokes leave. */
+  public static BackgroundWork prompt(Loop loop) {
+    return new BackgroundWork(loop, Rank.AUDIENCE);
+  }
+
   /** The step returns whether more remains. It should take about a millisecond at most. */
   public void add(BooleanSupplier step) {
     queue.add(step);

@@ -129,7 +129,14 @@ public final class Services {
             rewinds);
     copies = new Copies(scope, ledger, leadership, calls, () -> environment.log().status().era());
     SessionParts parts =
-        new SessionParts(scope, ledger, environment.log(), leadership, copies, background);
+        new SessionParts(
+            scope,
+            ledger,
+            environment.log(),
+            leadership,
+            copies,
+            background,
+            BackgroundWork.prompt(scope));
     views = new Views(parts, settings.budget(), new Strangers(scope, ledger, sharedInvitations));
     places = new Places(settings, scope, ledger, calls, environment.index());
     inboxes =

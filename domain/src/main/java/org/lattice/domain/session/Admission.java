@@ -294,7 +294,11 @@ final class Admission {
       viewer.goLive();
     } else {
       viewer.state = State.RESUMING;
-      parts.inSteps(() -> resume(viewer));
+      if (view.shown() - version <= View.PROMPT_VERSIONS) {
+        parts.promptly(() -> resume(viewer));
+      } else {
+        parts.inSteps(() -> resume(viewer));
+      }
     }
   }
 

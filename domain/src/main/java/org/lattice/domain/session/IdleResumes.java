@@ -2,9 +2,13 @@ package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.BackgroundWork;
@@ -25,10 +29,14 @@ final class IdleResumes {
 
   private final SessionParts parts;
   private final BackgroundWork slowly;
+  private final BackgroundWork crowd;
   private final QueueMeter meter;
 
   /** By conversation, the oldest first. */
   private final LinkedHashMap<String, LinkedHashSet<Session>> waiting = new LinkedHashMap<>();
+
+  /** Those whose conversation has changed. Conversations take turns, whatever their audience. */
+  private final Map<String, LinkedHashSet<Session>> due = new HashMap<>();
 
   private final Allowance arrivals;
   private long crowdEndsNanos;
@@ -38,12 +46,13 @@ final class IdleResumes {
   IdleResumes(SessionParts parts) {
     this.parts = parts;
     this.slowly = new BackgroundWork(parts.loop());
+    this.crowd = BackgroundWork.awaited(parts.loop());
     this.meter = parts.loop().meters().queue("idle_resumes");
     this.crowdEndsNanos = parts.loop().nanos();
     this.arrivals = new Allowance(CALM_ARRIVALS_PER_SECOND, CALM_BURST, crowdEndsNanos);
   }
 
-  /** A client has been admitted. Its opens follow once its gateway has heard so. */
+  /** A client has joined. Its opens follow. */
   void arrived() {
     long now = parts.loop().nanos();
     if (!arrivals.take(1, now)) {
@@ -51,27 +60,57 @@ final class IdleResumes {
     }
   }
 
+  /** For a step of one of the crowd, which nobody else should wait behind. */
+  void addToCrowd(BooleanSupplier step) {
+    crowd.add(parts.loop().guardStep(step));
+  }
+
+  /**
+   * For an open that waits behind the check of its token. Returns whether {@link Session#resume}
+   * will be called once the conversation has more than the client.
+   */
+  boolean expect(Session session, Open open) {
+    if (!mayWait(open)) {
+      return false;
+    }
+    if (hasMissedSome(open)) {
+      dueFor(open.getConversation()).add(session);
+    } else {
+      park(session, open.getConversation());
+    }
+    return true;
+  }
+
   /** Returns whether it must wait for {@link Session#resume}. */
   boolean holdBack(Session session, Open open) {
-    if (open.getHash().isEmpty() || open.getCreate() || (waiting.isEmpty() && !isCrowded())) {
-      return false;
+    boolean waits = mayWait(open) && !hasMissedSome(open);
+    if (waits) {
+      park(session, open.getConversation());
     }
-    // A conversation that has changed lately is in memory.
+    return waits;
+  }
+
+  private boolean mayWait(Open open) {
+    return !open.getHash().isEmpty() && !open.getCreate() && (!waiting.isEmpty() || isCrowded());
+  }
+
+  /** A conversation that has changed lately is in memory. */
+  private boolean hasMissedSome(Open open) {
     ConversationCopy copy = parts.ledger().cache().cached(open.getConversation());
-    if (copy != null && copy.version() != open.getVersion()) {
-      return false;
-    }
+    return copy != null && copy.version() != open.getVersion();
+  }
+
+  private void park(Session session, String conversation) {
     if (waiting
-        .computeIfAbsent(open.getConversation(), _ -> LinkedHashSet.newLinkedHashSet(1))
+        .computeIfAbsent(conversation, _ -> LinkedHashSet.newLinkedHashSet(1))
         .add(session)) {
       count(1);
+      meter.park(1);
     }
-    meter.park(1);
     if (!draining) {
       draining = true;
       slowly.add(this::drainOne);
     }
-    return true;
   }
 
   /** The session waits for it no longer. */
@@ -89,8 +128,29 @@ final class IdleResumes {
     Set<Session> sessions = waiting.isEmpty() ? null : waiting.remove(conversation);
     if (sessions != null) {
       count(-sessions.size());
-      sessions.forEach(session -> parts.background().add(() -> resume(session, conversation)));
+      dueFor(conversation).addAll(sessions);
     }
+  }
+
+  /** The caller adds to it. */
+  private Set<Session> dueFor(String conversation) {
+    return due.computeIfAbsent(
+        conversation,
+        _ -> {
+          var sessions = LinkedHashSet.<Session>newLinkedHashSet(1);
+          parts.prompt().add(() -> resumeOne(conversation, sessions));
+          return sessions;
+        });
+  }
+
+  private boolean resumeOne(String conversation, SequencedSet<Session> sessions) {
+    Session session = sessions.removeFirst();
+    boolean more = !sessions.isEmpty();
+    if (!more) {
+      due.remove(conversation);
+    }
+    session.resume(conversation);
+    return more;
   }
 
   private void count(int change) {
@@ -107,14 +167,9 @@ final class IdleResumes {
     if (first != null) {
       Session session = first.getValue().getLast();
       forget(session, first.getKey());
-      resume(session, first.getKey());
+      session.resume(first.getKey());
     }
     draining = !waiting.isEmpty();
     return draining;
-  }
-
-  private static boolean resume(Session session, String conversation) {
-    session.resume(conversation);
-    return false;
   }
 }

@@ -68,6 +68,10 @@ final class Session {
   /** Messages behind the check of its token, or put off. Null while they are handled at once. */
   private @Nullable Queue<ToShard> waiting = new ArrayDeque<>(2);
 
+  /** The check of its token, from when it can be made until it has been. */
+  private @Nullable Runnable check;
+
+  private boolean hurried;
   private Loop.@Nullable Timer expiry;
   private boolean closed;
   private String address = "";
@@ -107,20 +111,52 @@ final class Session {
     return closed;
   }
 
+  /**
+   * When a copy is lost, thousands come here at once with their opens. Those who type, or whose
+   * conversations have changed, do not wait for the rest.
+   */
+  void awaitTurn(Runnable ofToken) {
+    check = ofToken;
+    if (waiting == null || waiting.isEmpty()) {
+      sessions.inSteps(this::checkToken);
+    } else {
+      waiting.forEach(this::expect);
+      sessions.idleResumes().addToCrowd(this::checkToken);
+    }
+  }
+
+  private void expect(ToShard message) {
+    if (check != null
+        && !hurried
+        && !(message instanceof ToShard.Open open
+            && open.mayWait()
+            && sessions.idleResumes().expect(this, open.open()))) {
+      hurried = true;
+      sessions.promptly(this::checkToken);
+    }
+  }
+
+  private boolean checkToken() {
+    Runnable once = check;
+    check = null;
+    if (once != null) {
+      once.run();
+    }
+    return false;
+  }
+
   void admit(String signedInAs, AccountUse use, TokenRow signedInWith) {
     token = signedInWith.hasScope() ? signedInWith : token; // Most need not keep their row.
     address = signedInAs;
     account = use;
-    if (waiting != null && waiting.isEmpty()) {
-      waiting = null;
-    } else {
-      sessions.inSteps(this::catchUp);
-    }
     send(
         new ToGateway.Joined(
             number, address, sessions.nameSuffix(), TokenUse.INBOX.isOpenTo(token)));
     if (signedInWith.getExpiresMs() != 0) {
       endAt(signedInWith.getExpiresMs());
+    }
+    if (catchUp()) {
+      sessions.inSteps(this::catchUp);
     }
   }
 
@@ -149,12 +185,14 @@ final class Session {
           sessions.inSteps(this::catchUp);
         }
         waiting.addAll(later.messages());
+        later.messages().forEach(this::expect);
       }
       default -> {
         if (waiting == null) {
           attempt(message);
         } else {
           waiting.add(message);
+          expect(message);
         }
       }
     }
@@ -329,6 +367,7 @@ final class Session {
 
   /** Carries on with an Open, if it is still held back. */
   void resume(String conversation) {
+    checkToken();
     if (heldBack.containsKey(conversation) && isAtHand(conversation)) {
       resumeNow(conversation);
     }

@@ -12,6 +12,7 @@ import org.lattice.replication.ReplicatedLog;
  * What the work for clients runs on: this node's committed state, and its way to the leader.
  *
  * @param background for long work that someone is waiting for
+ * @param prompt for short work that a keystroke is waiting for
  */
 public record SessionParts(
     ScopedLoop loop,
@@ -19,15 +20,22 @@ public record SessionParts(
     ReplicatedLog log,
     Leadership leadership,
     Copies copies,
-    BackgroundWork background) {
+    BackgroundWork background,
+    BackgroundWork prompt) {
   /** The same, for the work on one conversation. {@code failed} runs if any of it throws. */
   SessionParts attempting(Runnable failed) {
-    return new SessionParts(loop.attempting(failed), ledger, log, leadership, copies, background);
+    return new SessionParts(
+        loop.attempting(failed), ledger, log, leadership, copies, background, prompt);
   }
 
   /** Repeats a step in the background for as long as it returns true. */
   void inSteps(BooleanSupplier step) {
     background.add(loop.guardStep(step));
+  }
+
+  /** The same, ahead of all that no keystroke waits for. */
+  void promptly(BooleanSupplier step) {
+    prompt.add(loop.guardStep(step));
   }
 
   /** Runs a task once this node has applied the domain's latest commit. */

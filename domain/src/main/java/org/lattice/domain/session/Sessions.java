@@ -196,6 +196,10 @@ public final class Sessions implements Ledger.Listener {
     parts.inSteps(step);
   }
 
+  void promptly(BooleanSupplier step) {
+    parts.promptly(step);
+  }
+
   void remove(Session session) {
     all.remove(session);
     session.door.sessions.remove(session.number);
@@ -220,14 +224,14 @@ public final class Sessions implements Ledger.Listener {
     all.add(session);
     door.sessions.put(session.number, session);
     SessionParts own = parts.attempting(session::fail);
-    BooleanSupplier step =
+    Runnable check =
         () -> {
           if (!admit(session)) {
             admitOnceCaughtUp(session, own.loop());
           }
-          return false;
         };
-    own.barrier(() -> own.inSteps(step));
+    idleResumes.arrived();
+    own.barrier(() -> session.awaitTurn(own.loop().guard(check)));
   }
 
   /** A sign-in waits for no shard but the root, so this one may not have heard of it yet. */
@@ -256,7 +260,6 @@ public final class Sessions implements Ledger.Listener {
     AccountUse account = accounts.computeIfAbsent(address, _ -> new AccountUse());
 
     account.sessions.add(session);
-    idleResumes.arrived();
     session.admit(address, account, token);
     return true;
   }

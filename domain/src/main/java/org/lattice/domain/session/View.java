@@ -40,7 +40,7 @@ import org.lattice.protocol.proto.ClientProto.Status;
  */
 final class View implements Room.Audience, ConversationCopy.Reader {
   /** More than this is checked in the background. */
-  private static final int PROMPT_VERSIONS = 256;
+  static final int PROMPT_VERSIONS = 256;
 
   private static final long LINGER_NANOS = SECOND;
   private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
@@ -259,7 +259,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     if (working) {
       return;
     }
-    if (copy.unchecked() > PROMPT_VERSIONS || isLargeAndUnloaded()) {
+    if (isLong()) {
       work();
       return;
     }
@@ -351,7 +351,15 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   private void work() {
     working = true;
-    parts.inSteps(this::step);
+    if (isLong()) {
+      parts.inSteps(this::step);
+    } else {
+      parts.promptly(this::step);
+    }
+  }
+
+  private boolean isLong() {
+    return copy.unchecked() > PROMPT_VERSIONS || isLargeAndUnloaded();
   }
 
   private boolean step() {
