@@ -68,10 +68,29 @@ The nodes still use four of their five cores. A local update now waits 20 ms for
 The command for 14 cores, twice each beside other work, took 4.4-4.6 cores before and 4.1-4.2 after. Its p99 was 180-220 ms before, and after it 116 in one run and 220-273 in the other, whose load tool lagged by up to 56 ms.
 `everyday.json` on one-core nodes, once each, had 3.0-3.5 cores and 115-141 ms before, and 2.8-3.3 and 111-118 after. That includes [signing at once](signing-at-once.md).
 
+## By turns at full size
+
+The giant was slower with the scheduler than without, on hosts that also stole more. So six settings took turns of 10 s in one run, four times each (`benchmarks/variants/waits-by-turns.patch`).
+The hosts stole 28 of the run's 188 cores, and [slow nodes handed over](clients-beside-nodes.md) in step with the settings, so only the stages' medians and the CPU can be compared.
+
+| Turn, round, local round, ms | A slow commit lengthens the round | Nodes' cores | A home's wait for a round; its commit | The incident's wait for a round | A local edit's |
+|---|---|---|---|---|---|
+| 2, 15, 15, as first built | Yes | 25.9 | 3.7; 16.2 | 21.7 | 7.3 |
+| 0, 5, 5, about the baseline | Yes | 26.8 | 4.1; 13.1 | 20.2 | 5.9 |
+| 2, 5, 15 | No | 27.9 | 3.2; 15.2 | 11.4 | 2.6 |
+| 1, 5, 15 | No | 28.3 | 1.7; 14.9 | 12.0 | 2.9 |
+| **1, 8, 15** | No | 27.1 | 2.9; 15.2 | 11.2 | 4.1 |
+| 0, 5, 15 | No | 27.1 | 1.3; 13.7 | 10.4 | 2.9 |
+
+Long rounds and turns together saved 4-8% of the CPU, and cost a crossing edit 5 ms at each commit and the incident 10 more. We had expected three times the saving from the runs on one machine.
+A commit between these machines is slow for their network's sake, which is no reason for fewer rounds, and the incident's spacing multiplied that by three.
+
+So a round now has two deadlines. An edit that another domain waits for gets 8 ms at most, and 15 in a conversation of many domains. One that stays in its domain gets 20. Turns are 1 ms apart.
+
 ## What was meant to go, and stays
 
 - **Early packets still wait.** That saves 8% for about a millisecond, and is the one wait that knows its update's true deadline.
-- **A slow commit still lengthens the round,** up to its 15 ms. Without that, the full size would make twice its rounds, by arithmetic. We had no run that could show it.
+- **A slow commit still lengthens the round,** up to its 8 ms, for nodes that share their cores with others.
 - **`RoundSpacing`** was not timed again. Without it, a conversation of 250 domains would send three times the frames.
 - **A deadline is not carried with its update.** The nodes' clocks disagree, and a copy may not know how long a gateway waited. So each place has a fixed part of it.
 

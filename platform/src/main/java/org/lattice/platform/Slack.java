@@ -6,17 +6,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Where an update may wait to share a cost with others, and the longest that it waits there. A loop
  * spends this only as far as it is busy: see {@link Thrift}.
  *
- * <p>These add up to an update's deadline. One that crosses the relay twice waits only for its
- * round: 15 ms. A local one also waits for a tunnel and its write: about 40. One for an audience of
- * thousands waits about 150. On its way out of a shard it finds the tunnel free, since rounds are
- * further apart.
+ * <p>These add up to an update's deadline. One that crosses the relay waits only for turns and for
+ * its two rounds: about 20 ms. A local one also waits for a tunnel and its write: about 50. One for
+ * an audience of thousands waits about 150. See journal/one-scheduler.md.
  */
 public enum Slack {
   /** From the start of one turn of a loop to the next, so that nobody has to wake it. */
-  TURN(2),
+  TURN(1),
 
-  /** From one log entry to the next. */
-  ROUND(15),
+  /** From one log entry to the next, once an edit that crosses the relay waits for it. */
+  ROUND(8),
+
+  /** The same while only edits wait that no other domain sees. */
+  LOCAL_ROUND(20),
 
   /** From one packet to the next, between a gateway and another node's copy of a hosted shard. */
   TUNNEL(6),

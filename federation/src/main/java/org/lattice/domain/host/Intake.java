@@ -328,8 +328,13 @@ final class Intake implements Rounds.Source {
         queue.linedUpNanos = term.loop().nanos();
       }
       ready.add(queue.sender);
-      if (!mustWait(queue)) {
+      if (mustWait(queue)) {
+        return;
+      }
+      if (queue.federated) {
         term.rounds().request();
+      } else {
+        term.rounds().requestLocal();
       }
     }
   }

@@ -3,6 +3,7 @@ package org.lattice.domain.host;
 import java.util.HashSet;
 import java.util.Set;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Loop;
 
 /**
@@ -14,7 +15,8 @@ final class RoundSpacing {
   /** With no more watchers than this, a conversation may be in every round. */
   private static final int WATCHERS_PER_GAP = 12;
 
-  private static final int MOST_GAPS = 3;
+  /** Every keystroke of the conversation may wait this long, however long the gaps are. */
+  private static final long MOST_NANOS = 15 * Nanos.MILLI;
 
   private final Loop loop;
   private final Publisher publisher;
@@ -39,7 +41,7 @@ final class RoundSpacing {
       return;
     }
     long watchers = members.stream().filter(peer -> publisher.isWatched(peer, copy.id())).count();
-    long nanos = Math.min(MOST_GAPS * gapNanos, gapNanos * watchers / WATCHERS_PER_GAP);
+    long nanos = Math.min(MOST_NANOS, gapNanos * watchers / WATCHERS_PER_GAP);
     if (nanos > gapNanos && spaced.add(copy.id())) {
       loop.schedule(
           nanos,

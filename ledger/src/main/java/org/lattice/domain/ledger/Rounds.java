@@ -220,6 +220,16 @@ public final class Rounds {
     }
   }
 
+  /** The same, for an edit that no other domain sees. It has time to wait for company. */
+  public void requestLocal() {
+    long wait = proposedNanos + loop.slackNanos(Slack.LOCAL_ROUND) - loop.nanos();
+    if (wait > 0 && !wanted) {
+      unhurried.within(wait);
+    } else {
+      request();
+    }
+  }
+
   /** The time from one round to the next, while there is work. */
   public long gapNanos() {
     return gapNanos;
@@ -272,11 +282,11 @@ public final class Rounds {
     // Even the quickest commit waits for processors, so its first half gap is no distance.
     long distance = Math.max(0, quickestNanos - leastGapNanos / COMMITS_PER_GAP);
     queueingNanos += (Math.min(took - distance, longest) - queueingNanos) / 16;
-    long gap = Math.max(COMMITS_PER_GAP * queueingNanos, loop.slackNanos(Slack.ROUND));
+    long gap = Math.clamp(COMMITS_PER_GAP * queueingNanos, loop.slackNanos(Slack.ROUND), longest);
     // A round that finds the disks busy waits for the later of two, and could have carried more.
     long disk = Math.min(log.writeNanos(), quickestNanos) * 9 / 8;
-    long most = load.share() > LATE_SHARE ? longest : Math.max(longest, disk);
-    gapNanos = Math.max(leastGapNanos, Math.min(Math.max(gap, disk), most));
+    disk = load.share() > LATE_SHARE ? Math.min(disk, Slack.LOCAL_ROUND.mostNanos()) : disk;
+    gapNanos = Math.max(leastGapNanos, Math.max(gap, disk));
     batcher.setGapNanos(gapNanos);
     round.callbacks().forEach(Runnable::run);
     if (wanted) {
