@@ -1,14 +1,16 @@
 """A node cannot be rebuilt by a sibling that runs the other release.
 
 An emptied node of this release is rebuilt by siblings on the last one. Those are then upgraded, and
-rebuild it while it runs the last. Then it is rebuilt from their files, and goes back with those.
+rebuild it while it runs the last. Then it is rebuilt with all on this one, and goes back.
 """
 
 import re
 import shutil
 
-from rig import LATTICE, Node, Rig, call, main, need, within
-from upgrades import OLD, install
+from rig import LAST_RELEASE, LATTICE, Node, Rig, call, main, need, release, within
+from upgrades import install
+
+OLD = release(LAST_RELEASE)
 
 
 def has_cut_its_log(node: Node) -> bool:

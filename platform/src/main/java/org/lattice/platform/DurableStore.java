@@ -47,9 +47,6 @@ public interface DurableStore extends Store {
     /** Visits the rows from {@code from} to the end, in order. */
     void scan(byte[] from, Visitor visitor);
 
-    /** Roughly the bytes of all keys and values, to show progress. */
-    long estimatedBytes();
-
     @Override
     void close();
   }

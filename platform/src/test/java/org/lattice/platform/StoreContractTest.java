@@ -80,7 +80,6 @@ class StoreContractTest {
       List<String> rows = new ArrayList<>();
       view.scan(bytes("b"), (key, value) -> rows.add(row(key, value)));
       assertThat(rows).containsExactly("c=", "ÿ=high");
-      assertThat(view.estimatedBytes()).isPositive();
 
       store.close();
       store.open();

@@ -86,11 +86,6 @@ class LargeRowTest {
     }
 
     @Override
-    public long estimatedBytes() {
-      return 0;
-    }
-
-    @Override
     public void close() {}
   }
 

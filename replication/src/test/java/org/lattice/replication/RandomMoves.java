@@ -35,7 +35,6 @@ final class RandomMoves {
     random = domain.scheduler.random();
     mover = new Mover(domain);
     stale = domain.emptyDisk();
-    domain.routes.dumping = random.nextInt(4) == 0 ? random.nextInt(3) : -1;
   }
 
   void step() {

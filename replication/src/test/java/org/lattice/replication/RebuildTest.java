@@ -128,14 +128,6 @@ class RebuildTest {
   }
 
   @Test
-  void aSiblingThatKnowsOnlyDumpsTakesOne() {
-    domain.routes.dumping = taker;
-    copyHalf();
-    domain.commitEverywhere(1);
-    assertThat(domain.node(taker).machine().openings).isEqualTo(2);
-  }
-
-  @Test
   void aLargeStoreKeepsMoreLogForANodeThatIsAway() {
     fill(ROWS);
     domain.kill(taker);

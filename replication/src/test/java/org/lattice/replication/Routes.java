@@ -15,10 +15,7 @@ final class Routes {
   private final int[] holders = new int[Guest.ADDRESS + 1];
   private final int[][] views = new int[Guest.ADDRESS + 1][Guest.ADDRESS + 1];
 
-  /** A node that gives and takes stores only as dumps, as release 0.3.0 does. */
-  int dumping = -1;
-
-  /** Of the stores' files or dumps, in all. */
+  /** Of the stores' files, in all. */
   long copiedBytes;
 
   Routes(SimulatedNetwork network) {
@@ -50,13 +47,8 @@ final class Routes {
     return new Siblings() {
       @Override
       public void send(int seat, byte[] bytes) {
-        Envelope.Builder message = requireNonNull(Scope.parse(bytes)).toBuilder();
-        copiedBytes += message.getSlice().getData().size();
-        boolean old = message.hasSliceRequest() && (seat == dumping || node == dumping);
-        if (old) {
-          message.getSliceRequestBuilder().clearTakesFiles();
-        }
-        port.send(Mesh.address(seat, view[seat]), old ? message.build().toByteArray() : bytes);
+        copiedBytes += requireNonNull(Scope.parse(bytes)).getSlice().getData().size();
+        port.send(Mesh.address(seat, view[seat]), bytes);
       }
 
       @Override

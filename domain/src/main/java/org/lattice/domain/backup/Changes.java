@@ -118,11 +118,6 @@ record Changes(DurableStore.View all, long index) implements DurableStore.View {
   }
 
   @Override
-  public long estimatedBytes() {
-    return all.estimatedBytes();
-  }
-
-  @Override
   public void close() {
     all.close();
   }

@@ -94,11 +94,6 @@ class ChangesTest {
     }
 
     @Override
-    public long estimatedBytes() {
-      return all.estimatedBytes();
-    }
-
-    @Override
     public void close() {
       all.close();
     }

@@ -16,8 +16,8 @@ import org.lattice.domain.proto.LedgerProto.TargetQuestion;
 import org.lattice.protocol.proto.FederationProto.Head;
 
 /**
- * The two questions about followed copies that only the leader can answer. They travel in notes of
- * their own, which a sibling of release 0.3.0 understands.
+ * The two questions about followed copies that only the leader can answer. A sibling of release
+ * 0.5.0 sends them, and its answers, in notes of their own.
  */
 public final class CopyQuestions {
   /** Which of these does the leader know to be behind? */
@@ -45,19 +45,7 @@ public final class CopyQuestions {
 
   /** The note for a call of any kind. */
   static Note.Builder toNote(Call call) {
-    Note.Builder note = Note.newBuilder();
-    byte[] bytes = (call.hasAnswer() ? call.getAnswer() : call.getQuestion()).toByteArray();
-    long ticket = call.getTicket();
-    if (call.getKind() == Kind.HOST_HEAD) {
-      var inquiry = Stored.parse(Inquiry.parser(), bytes).toBuilder().setTicket(ticket);
-      return call.hasAnswer() ? note.setInquiryAnswer(inquiry) : note.setInquiry(inquiry);
-    } else if (call.getKind() != Kind.TARGETS) {
-      return note.setCall(call);
-    }
-    return call.hasAnswer()
-        ? note.setTargetAnswer(Stored.parse(TARGETS.answer(), bytes).toBuilder().setTicket(ticket))
-        : note.setTargetQuestion(
-            Stored.parse(TARGETS.question(), bytes).toBuilder().setTicket(ticket));
+    return Note.newBuilder().setCall(call);
   }
 
   /** The call of any kind that a note carries, or null. */

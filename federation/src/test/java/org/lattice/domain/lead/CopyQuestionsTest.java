@@ -13,7 +13,7 @@ import org.lattice.domain.proto.LedgerProto.TargetAnswer;
 import org.lattice.domain.proto.LedgerProto.TargetQuestion;
 
 class CopyQuestionsTest {
-  static Stream<Note.Builder> notesOfTheThirdRelease() {
+  static Stream<Note.Builder> notesOfTheLastRelease() {
     Inquiry inquiry = Inquiry.newBuilder().setTicket(7).setConversation("a.test/pad").build();
     return Stream.of(
         Note.newBuilder().setInquiry(inquiry),
@@ -25,14 +25,11 @@ class CopyQuestionsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("notesOfTheThirdRelease")
-  void aCallTravelsAsTheNoteThatAnEarlierSiblingKnowsWithItsTicket(Note.Builder note) {
+  @MethodSource("notesOfTheLastRelease")
+  void anEarlierSiblingsNoteIsACallWithItsTicket(Note.Builder note) {
     Call call = requireNonNull(CopyQuestions.toCall(note.build()));
     assertThat(call.getTicket()).isEqualTo(7);
     assertThat(call.hasAnswer()).isEqualTo(note.hasInquiryAnswer() || note.hasTargetAnswer());
-    assertThat(CopyQuestions.toNote(call).build()).isEqualTo(note.build());
-
-    Note another = CopyQuestions.toNote(call.toBuilder().setTicket(8).build()).build();
-    assertThat(requireNonNull(CopyQuestions.toCall(another)).getTicket()).isEqualTo(8);
+    assertThat(CopyQuestions.toCall(CopyQuestions.toNote(call).build())).isEqualTo(call);
   }
 }

@@ -356,16 +356,6 @@ final class RocksStore implements DurableStore {
     }
 
     @Override
-    public long estimatedBytes() {
-      return call(
-          db ->
-              db.rocks.getLongProperty("rocksdb.cur-size-all-mem-tables")
-                  + db.rocks.getPropertiesOfAllTables().values().stream()
-                      .mapToLong(table -> table.getRawKeySize() + table.getRawValueSize())
-                      .sum());
-    }
-
-    @Override
     public void close() {
       lifetime.readLock().lock();
       try {

@@ -171,13 +171,6 @@ public final class MemoryStore implements DurableStore {
       }
 
       @Override
-      public long estimatedBytes() {
-        return frozen.entrySet().stream()
-            .mapToLong(row -> row.getKey().length + (long) row.getValue().length)
-            .sum();
-      }
-
-      @Override
       public void close() {}
     };
   }

@@ -67,7 +67,7 @@ public final class Donor {
       if (transfer != null) {
         transfer.end();
       }
-      transfer = new Transfer(peer, request, now);
+      transfer = new Transfer(peer, request);
       transfers.put(peer, transfer);
     }
     transfer.askedNanos = scope.nanos();
@@ -112,18 +112,14 @@ public final class Donor {
   private final class Transfer {
     final int peer;
     final long id;
-    final Supply supply;
+    final FileSupply supply;
     final Alarm abandoned = new Alarm(scope, this::end);
     long askedNanos;
 
-    Transfer(int peer, SliceRequest first, DumpBlock.Head now) {
+    Transfer(int peer, SliceRequest first) {
       this.peer = peer;
       id = first.getTransfer();
-      supply =
-          first.getTakesFiles()
-              ? new FileSupply(scope, owner, sliceBytes, this::send)
-              : new RowSupply(
-                  scope, new Dump(scope.storage().store().view(), now), sliceBytes, this::send);
+      supply = new FileSupply(scope, owner, sliceBytes, this::send);
     }
 
     private void send(Slice.Builder slice) {

@@ -44,10 +44,6 @@ public final class Dump implements AutoCloseable {
     return rowCount;
   }
 
-  public long estimatedBytes() {
-    return view.estimatedBytes();
-  }
-
   /** The next bytes, or none at the end. */
   public ByteString read(int maxBytes) {
     while (unread.size() < maxBytes && !ended) {

@@ -20,7 +20,7 @@ import org.lattice.replication.scope.Scope;
  * Takes what it lacks of an offer's files. A {@link Window} of slices is on its way while one
  * worker writes, and the other syncs and checks. The log is closed, so both are free.
  */
-final class FileFetch implements Fetch {
+final class FileFetch {
   /** One large sync would hold up the logs of other shards on this disk. */
   private static final int SLICES_PER_SYNC = 16;
 
@@ -101,8 +101,7 @@ final class FileFetch implements Fetch {
         .sum();
   }
 
-  @Override
-  public void start() {
+  void start() {
     Map<File, Long> parts = new LinkedHashMap<>();
     scope.afterWrites(
         () -> {
@@ -166,13 +165,12 @@ final class FileFetch implements Fetch {
     return SliceRequest.newBuilder().setImage(offer.getImage()).setNumber(++requests);
   }
 
-  @Override
-  public void repeat() {
+  /** Sends something that the donor will answer, and that shows whether anything was lost. */
+  void repeat() {
     owner.send(nextRequest());
   }
 
-  @Override
-  public void onSlice(Slice slice) {
+  void onSlice(Slice slice) {
     Range range = slice.getPending() ? null : awaited.remove(slice.getNumber());
     if (range != null) {
       logBytesSince = slice.getLogBytesSince();
@@ -221,18 +219,15 @@ final class FileFetch implements Fetch {
     }
   }
 
-  @Override
-  public long doneBytes() {
+  long doneBytes() {
     return doneBytes;
   }
 
-  @Override
-  public long totalBytes() {
+  long totalBytes() {
     return numbers.keySet().stream().mapToLong(File::bytes).sum();
   }
 
-  @Override
-  public void cancel() {
+  void cancel() {
     cancelled = true;
   }
 }

@@ -20,7 +20,7 @@ import org.lattice.replication.scope.Scope;
 /**
  * Offers an image of the store, and reads whichever slices of its files are asked for, in order.
  */
-final class FileSupply implements Supply {
+final class FileSupply {
   /** A flush, or the node's next life, waits for whatever the worker has been given. */
   private static final int MOST_READS = 8;
 
@@ -56,8 +56,7 @@ final class FileSupply implements Supply {
     this.send = send;
   }
 
-  @Override
-  public void serve(SliceRequest request) {
+  void serve(SliceRequest request) {
     Slice.Builder answer = Donor.answer(request);
     if (offer == null) {
       prepare(request.getSuspect());
@@ -115,8 +114,7 @@ final class FileSupply implements Supply {
   }
 
   /** A late repeat of a transfer's first request may have begun it again, with other files. */
-  @Override
-  public boolean knows(SliceRequest request) {
+  boolean knows(SliceRequest request) {
     return request.getNumber() == 0 || (offer != null && offer.getImage() == request.getImage());
   }
 
@@ -146,8 +144,7 @@ final class FileSupply implements Supply {
     }
   }
 
-  @Override
-  public void close() {
+  void close() {
     waiting.clear();
     scope.inBackground(this::closeImage, () -> {});
   }

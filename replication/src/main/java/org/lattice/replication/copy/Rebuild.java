@@ -136,7 +136,7 @@ public final class Rebuild {
     loyalUntilNanos = scope.nanos() + OFFER_PATIENCE_NANOS + investedNanos;
   }
 
-  private @Nullable Fetch fetch() {
+  private @Nullable FileFetch fetch() {
     return whole != null ? whole : transfer.fetch;
   }
 
@@ -150,12 +150,12 @@ public final class Rebuild {
   }
 
   public long doneBytes() {
-    Fetch fetch = fetch();
+    FileFetch fetch = fetch();
     return fetch == null ? 0 : fetch.doneBytes();
   }
 
   public long totalBytes() {
-    Fetch fetch = fetch();
+    FileFetch fetch = fetch();
     return fetch == null ? 0 : fetch.totalBytes();
   }
 
@@ -217,8 +217,6 @@ public final class Rebuild {
   private void tryAgain() {
     if (transfer.fetch != null) {
       transfer.fetch.cancel();
-    }
-    if (transfer.fetch instanceof FileFetch) {
       invest(transfer.heardNanos - transfer.begunNanos);
     } else if (transfer.declined && loyalUntilNanos - scope.nanos() > OFFER_PATIENCE_NANOS) {
       // One that has just started may decline, but not for long.
@@ -273,9 +271,8 @@ public final class Rebuild {
     final long begunNanos = scope.nanos();
     long heardNanos = begunNanos;
     long dataNanos = begunNanos;
-    int attempts;
     boolean declined;
-    @Nullable Fetch fetch;
+    @Nullable FileFetch fetch;
 
     Transfer(int donor, SliceRequest terms) {
       this.donor = donor;
@@ -285,7 +282,7 @@ public final class Rebuild {
     /** Goes on while this node's disk is busy too, so that the donor keeps what it offered. */
     void request() {
       if (fetch == null) {
-        send(terms.toBuilder().setTakesFiles(true).setAttempt(attempts++));
+        send(terms.toBuilder().setTakesFiles(true));
       } else {
         fetch.repeat();
       }
@@ -311,8 +308,7 @@ public final class Rebuild {
         intact.compute(donor, (_, _) -> slice.hasIntact() ? slice.getIntact() : null);
         return;
       }
-      boolean data = !slice.getPending() && !slice.hasSentAttempt();
-      if (data) {
+      if (!slice.getPending()) {
         dataNanos = heardNanos;
         patienceNanos = Math.clamp(4 * waitedNanos, patienceNanos, MOST_PATIENCE_NANOS);
       }
@@ -320,8 +316,6 @@ public final class Rebuild {
         fetch.onSlice(slice);
       } else if (slice.hasOffer()) {
         consider(new FileFetch(scope, arrivals, donor, slice.getOffer(), this));
-      } else if (data) {
-        begin(new RowFetch(scope, slice.getEstimatedTotalBytes(), this::send, this::onLoaded));
       }
     }
 
@@ -337,7 +331,7 @@ public final class Rebuild {
       }
     }
 
-    private void begin(Fetch begun) {
+    private void begin(FileFetch begun) {
       whole = null;
       fetch = begun;
       begun.start();
@@ -363,30 +357,16 @@ public final class Rebuild {
       transfer = new Transfer(donor, terms.toBuilder().setSuspect(suspect).build());
       transfer.request();
     }
-
-    private void onLoaded(DumpBlock.Head head) {
-      Position settled = new Position(head.getSettledIndex(), head.getSettledTerm());
-      install(
-          head,
-          () -> {
-            SettledMark.write(store, settled, head.getFormat());
-            store.flush();
-          });
-    }
   }
 
   private void install(FileFetch fetched) {
-    install(fetched.offer().getHead(), () -> store.files().assemble(fetched.files()));
-  }
-
-  private void install(DumpBlock.Head head, Runnable finishStore) {
     SliceRequest terms = transfer.terms;
     installing = true;
     retry.cancel();
     scope.inBackground(
         () -> {
-          fitLogTo(head, terms);
-          finishStore.run();
+          fitLogTo(fetched.offer().getHead(), terms);
+          store.files().assemble(fetched.files());
         },
         () -> scope.end(finished));
   }
