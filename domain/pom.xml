@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
+      <artifactId>lattice-features</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.lattice</groupId>
       <artifactId>lattice-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -6,7 +6,6 @@ import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.platform.simulated.SimulatedProcess;
-import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.scope.Scope;
 
 /** Which machine each node takes to hold each seat. During a move they may disagree. */

@@ -29,7 +29,6 @@ import org.lattice.domain.proto.MusterProto.AccountPage;
 import org.lattice.domain.proto.MusterProto.AccountsFrom;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.split.ShardParts;
-import org.lattice.domain.standing.Sweeps;
 import org.lattice.platform.Store;
 
 /**
@@ -169,7 +168,7 @@ final class AccountComparison {
 
   private Row sweep(Row account) {
     String name = Keys.name(account.getKey().toByteArray(), 1);
-    return Sweeps.of(name + "@" + ledger.domain(), ledger.appliedIndex());
+    return AccountRows.sweep(name + "@" + ledger.domain(), ledger.appliedIndex());
   }
 
   private static AccountPage page(Store store, byte[] from, byte[] to) {

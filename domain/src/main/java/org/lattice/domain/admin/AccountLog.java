@@ -13,7 +13,6 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
-import org.lattice.domain.standing.Sweeps;
 
 /** The one way by which changes to accounts and tokens reach the log. */
 public final class AccountLog {
@@ -73,7 +72,7 @@ public final class AccountLog {
   static CompletableFuture<Boolean> commit(Services services, AccountChange change) {
     Ledger ledger = services.ledger();
     for (String name : change.restated()) {
-      change.write(Sweeps.of(name + "@" + ledger.domain(), ledger.appliedIndex()));
+      change.write(AccountRows.sweep(name + "@" + ledger.domain(), ledger.appliedIndex()));
     }
     if (ledger.format() >= Spares.FIRST_FORMAT) {
       Spares.addTo(change);

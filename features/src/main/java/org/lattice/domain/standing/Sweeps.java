@@ -32,11 +32,6 @@ public final class Sweeps implements Standings.Table {
     this.leader = leader;
   }
 
-  /** To be logged when an account is disabled or enabled. The number is new each time. */
-  public static Row of(String address, long number) {
-    return Stored.put(Keys.SWEEP.of(number, address), Stored.wrap(Keys.INBOX.of(address)));
-  }
-
   static boolean owns(Row row) {
     return row.getKey().byteAt(0) == TABLE;
   }

@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.NodeCalls;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Call;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.LedgerProto.Inquiry;

@@ -69,6 +69,14 @@ public final class AccountRows {
     return table == ACCOUNTS || table == TOKENS || table == TRACES;
   }
 
+  /**
+   * Has an account's standing stated in all its conversations. To be logged when it is disabled or
+   * enabled, with a number that is new each time.
+   */
+  public static Row sweep(String address, long number) {
+    return Stored.put(Keys.SWEEP.of(number, address), Stored.wrap(Keys.INBOX.of(address)));
+  }
+
   /** The accounts of which a valid token may be invalid once the command is applied. */
   public static Set<String> threatenedBy(Command command) {
     Set<String> names = new HashSet<>();

@@ -18,8 +18,6 @@ import org.lattice.platform.StoreFiles;
 import org.lattice.replication.log.EraNames;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.NodeState;
-import org.lattice.replication.log.Position;
-import org.lattice.replication.log.SettledMark;
 import org.lattice.replication.proto.ReplicationProto.DumpBlock;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Rebuilding;
