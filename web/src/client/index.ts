@@ -12,7 +12,7 @@ export { isEdited, noteAuthorship } from "./document/authorship";
 export { Edits, newMessage, spansOf } from "./document/edits";
 export * from "./document/files";
 export { addLeadingMarker, firstLineMarker } from "./document/first-line";
-export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item-list";
+export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item";
 export { checkRoom, LimitError } from "./document/limits";
 export { LocalDocument } from "./document/local-document";
 export { EVERYONE, silenced } from "./document/mentions";
@@ -30,4 +30,4 @@ export type { Refusal, SaveState, SubmissionStore, Wait } from "./session/outbox
 export { type Peer, type Place, samePlace } from "./session/presence";
 export { lastRolesIn } from "./session/role-changes";
 export { typedText } from "./session/typed-text";
-export type { Submission } from "./session/writer";
+export type { Submission } from "./session/submission";

@@ -11,12 +11,12 @@ import { isPicture } from "../files/shelf";
 import { type Arrival, type Destination, Upload, uploads } from "../files/uploads";
 import { isGone } from "./outline";
 import { OwnMessage, spanOf } from "./own-message";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 
 /** By which another page finds a file's place. */
 const LETTERS_BEFORE = 24;
 
-export function chooseFiles(stage: Stage, editor: MessageEditor): void {
+export function chooseFiles(stage: Scene, editor: MessageEditor): void {
   const input = Object.assign(document.createElement("input"), { type: "file", multiple: true });
   input.onchange = () => void attach(stage, editor, [...(input.files ?? [])]);
   input.click();
@@ -24,7 +24,7 @@ export function chooseFiles(stage: Stage, editor: MessageEditor): void {
 
 /** Uploads files in turn, and puts each where the caret is now, whatever is typed meanwhile. */
 export async function attach(
-  stage: Stage,
+  stage: Scene,
   editor: MessageEditor,
   files: readonly File[],
 ): Promise<void> {
@@ -35,7 +35,7 @@ export async function attach(
 }
 
 /** The upload that undo would take back next in a message, had its file arrived. */
-export function uploadToUndo(stage: Stage, message: Message): Upload | undefined {
+export function uploadToUndo(stage: Scene, message: Message): Upload | undefined {
   return uploads.value.findLast(
     ({ destination: to }) =>
       to instanceof Attachment &&
@@ -57,7 +57,7 @@ class Attachment implements Destination {
   private item: Item | undefined;
 
   constructor(
-    readonly stage: Stage,
+    readonly stage: Scene,
     { message, itemAtSelectionEnd }: MessageEditor,
   ) {
     this.message = message;
@@ -94,7 +94,7 @@ class Attachment implements Destination {
   }
 
   /** The editor shows it as it does others' edits, which spare the selection and a composition. */
-  private insert(span: Span, stage: Stage, message: Message): void {
+  private insert(span: Span, stage: Scene, message: Message): void {
     const left = this.leftIn(message);
     const write = () => {
       stage.edit(message, (edits) => {
@@ -129,7 +129,7 @@ class Attachment implements Destination {
 }
 
 /** For the list of messages: files that are dropped beside the editors go into a new message. */
-export function dropHandlers(stage: Stage) {
+export function dropHandlers(stage: Scene) {
   const takes = (event: DragEvent) => {
     const isDue = !event.defaultPrevented && event.dataTransfer?.types.includes("Files");
     if (isDue) event.preventDefault(); // Otherwise the browser leaves the app to show the file.

@@ -1,6 +1,6 @@
 // Mentions of the reader that have yet to be on the screen. A message can be many screens long.
 import { type Attributes, EVERYONE, type Item, type Message } from "../../client";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 
 export type Side = "above" | "below";
 
@@ -26,7 +26,7 @@ export function unseenCalls({ items }: Message, reader: string): Item[] {
 }
 
 /** Takes those on the screen as seen, and says which way the first of the others lies. */
-export function sightCalls(stage: Stage, message: Message): Side | undefined {
+export function sightCalls(stage: Scene, message: Message): Side | undefined {
   const calls = unseenCalls(message, stage.author);
   const editor = stage.editors.get(message.id);
   if (calls.length === 0 || !stage.list || !editor) return undefined;

@@ -9,7 +9,13 @@ import {
 } from "../../client";
 import type { Session } from "../account/session";
 import { KeptFile, type Label } from "../files/kept-files";
-import { type Arrival, type Destination, retryUploads, Upload } from "../files/uploads";
+import {
+  type Arrival,
+  type Destination,
+  retryUploads,
+  Upload,
+  type Uploader,
+} from "../files/uploads";
 import { route } from "../shell/route";
 import { isGone } from "./outline";
 import { OwnMessage, spanOf } from "./own-message";
@@ -86,7 +92,7 @@ class LeftFile implements Destination {
 }
 
 /** The file's place may be in typing that the same tab left. It gives up after a while. */
-async function showsAllTyping({ store }: Session, conversation: Conversation): Promise<void> {
+async function showsAllTyping({ store }: Uploader, conversation: Conversation): Promise<void> {
   for (let checks = 0; checks < MOST_CHECKS; checks++) {
     const onDevice = await store.shared.unanswered(conversation.id).catch(() => []);
     const here = new Set(conversation.unsavedDeltas.map(({ writer }) => writer));

@@ -5,21 +5,21 @@ import { linkAtSelection, setLink } from "../editor/link-commands";
 import { linkFromInput } from "../editor/links";
 import type { MessageEditor } from "../editor/message-editor";
 import { closeDialog, Dialog, DialogForm, openDialog } from "../ui/dialog";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 
 interface Props {
-  readonly stage: Stage;
+  readonly stage: Scene;
   readonly editor: MessageEditor;
   readonly href: string | undefined;
 }
 
-export function openLinkDialog(stage: Stage, editor: MessageEditor): void {
+export function openLinkDialog(stage: Scene, editor: MessageEditor): void {
   const href = linkAtSelection(editor.view.state)?.href;
   openDialog(<LinkDialog stage={stage} editor={editor} href={href} />);
 }
 
 /** The editor's selection on a later stage, unless what it held is not there. */
-function selectionOn({ document }: Stage, { place: old }: MessageEditor): Place | undefined {
+function selectionOn({ document }: Scene, { place: old }: MessageEditor): Place | undefined {
   const place = placeIn(document, old);
   const isLost = old.anchor === old.head ? old.head && !place?.head : place?.anchor === place?.head;
   return isLost ? undefined : place;

@@ -5,7 +5,7 @@ import { uploads } from "../files/uploads";
 import { toast } from "../ui/toasts";
 import { openLinkDialog } from "./link-dialog";
 import { isGone, plainText } from "./outline";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 import { chooseFiles } from "./attaching";
 
 /** What a person can do with whole messages. */
@@ -13,7 +13,7 @@ export class MessageActions {
   /** During this visit. */
   private readonly begun = new Set<Message>();
 
-  constructor(private readonly stage: Stage) {}
+  constructor(private readonly stage: Scene) {}
 
   perform(action: Action, editor: MessageEditor): void {
     const { stage } = this;
@@ -38,7 +38,7 @@ export class MessageActions {
   }
 
   /** Begins anew a message of an earlier stage that was never saved, as near to its place as is left. */
-  writeAgain(lost: Message, { document, outline }: Stage): void {
+  writeAgain(lost: Message, { document, outline }: Scene): void {
     let parent = document.message(lost.parent);
     while (parent && !this.stage.document.message(parent.id))
       parent = document.message(parent.parent);

@@ -3,7 +3,7 @@ import { Listeners } from "../../client";
 import { fold, highlight, wordsOf } from "../ui/highlight";
 import { noteCalls, type Side, sightCalls, unseenCalls } from "./calls";
 import { isGone, type Row } from "./outline";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 import type { Found, News } from "./unread";
 
 /** How many messages of some kind lie off the screen in one direction, and the nearest of them. */
@@ -54,7 +54,7 @@ export class Signposts {
   /** The messages that were on the screen last, kept until it is known which are new. */
   private early: number[] | undefined = [];
 
-  constructor(private readonly stage: Stage) {}
+  constructor(private readonly stage: Scene) {}
 
   search(query: string): void {
     this.query = query;

@@ -22,6 +22,7 @@ import { unseenCalls } from "./calls";
 import { holdStill } from "./hold-still";
 import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
+import type { Scene } from "./scene";
 import { Signposts } from "./signposts";
 import { Undoing } from "./undoing";
 import type { Found } from "./unread";
@@ -32,7 +33,7 @@ import { attach } from "./attaching";
  * One document on screen: its rows, their editors, and which one is in use. Without a conversation
  * it is a playback: read-only, and coloured by author.
  */
-export class Stage implements EditorHost {
+export class Stage implements EditorHost, Scene {
   /** The editor that was focused last. It stays so while a toolbar or a dialog has the focus. */
   readonly active = signal<{ editor: MessageEditor; state: EditorState } | undefined>(undefined);
   readonly privateReplies = signal<ReadonlyMap<number, InboxEntry[]>>(new Map());
@@ -41,9 +42,9 @@ export class Stage implements EditorHost {
   readonly editors = new Map<number, MessageEditor>();
   readonly outline: Outline;
   readonly shelf: Shelf;
-  readonly actions = new MessageActions(this);
+  readonly actions: MessageActions = new MessageActions(this);
   readonly signposts = new Signposts(this);
-  readonly undoing = new Undoing(this);
+  readonly undoing: Undoing = new Undoing(this);
   rows: readonly Row[] = [];
   /** Where in the unread messages those changes begin. */
   newsPlaces: Found["places"];

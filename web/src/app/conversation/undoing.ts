@@ -4,7 +4,7 @@ import { ACTIONS } from "../editor/formats";
 import { Upload } from "../files/uploads";
 import { uploadToUndo } from "./attaching";
 import { plainText } from "./outline";
-import type { Stage } from "./stage";
+import type { Scene } from "./scene";
 
 /**
  * Which message undo and redo act on. That is the one with the caret, but a tick changes a message
@@ -21,7 +21,7 @@ export class Undoing {
     "Mod-y": () => this.perform("redo"),
   });
 
-  constructor(private readonly stage: Stage) {}
+  constructor(private readonly stage: Scene) {}
 
   /** The person has changed a message that does not have the caret. */
   changedAside(message: Message): void {

@@ -1,8 +1,15 @@
 // A file goes to the server first, and only then into its message, so no item names missing bytes.
-import { signal } from "@preact/signals";
-import { type FileInfo, HttpError, MOST_FILE_BYTES, safeFileName } from "../../client";
-import type { Session } from "../account/session";
-import type { OwnMessage } from "../conversation/own-message";
+import { type ReadonlySignal, signal } from "@preact/signals";
+import {
+  type Client,
+  type Conversation,
+  type FileInfo,
+  type HttpApi,
+  HttpError,
+  MOST_FILE_BYTES,
+  safeFileName,
+} from "../../client";
+import type { DeviceStore } from "../account/device-store";
 import { isPassing } from "../ui/explanations";
 import { troubleOf } from "./file-view";
 import { KeptFile, type Label } from "./kept-files";
@@ -20,23 +27,33 @@ addEventListener("beforeunload", (event) => {
   if (uploads.value.length > 0) event.preventDefault();
 });
 
+/** What an upload needs of a sign-in. */
+export interface Uploader {
+  readonly address: string;
+  readonly api: HttpApi;
+  readonly client: Client;
+  readonly store: DeviceStore;
+  open(id: string): Conversation;
+  leave(conversation: Conversation): void;
+}
+
 /** A file whose bytes the server has. */
 export interface Arrival {
   readonly info: FileInfo;
   readonly file: File;
   readonly kept: KeptFile | undefined;
-  readonly session: Session;
+  readonly session: Uploader;
   readonly cancelled: AbortSignal;
 }
 
 /** Where a file goes then. */
 export interface Destination {
-  readonly own: OwnMessage;
+  readonly own: { readonly label: Label; readonly isSent: ReadonlySignal<boolean> };
   receive(arrival: Arrival): Promise<void>;
 }
 
 /** For when the server may be back. */
-export async function retryUploads(session: Session): Promise<void> {
+export async function retryUploads(session: Uploader): Promise<void> {
   const own = uploads.value.filter(({ label }) => label.address === session.address);
   for (const upload of own) await upload.retry(session);
 }
@@ -83,7 +100,7 @@ export class Upload {
     return this.file.size > MOST_FILE_BYTES;
   }
 
-  async run(session: Session): Promise<void> {
+  async run(session: Uploader): Promise<void> {
     const { destination, file, kept } = this;
     const cancelled = this.cancelling.signal;
     clearTimeout(this.timer);
@@ -106,7 +123,7 @@ export class Upload {
     }
   }
 
-  async retry(session: Session): Promise<void> {
+  async retry(session: Uploader): Promise<void> {
     this.hasNewChance = true;
     if (this.willRetry) await this.run(session);
   }
@@ -118,7 +135,7 @@ export class Upload {
     void droppable.then(() => this.kept?.drop());
   }
 
-  private fail(error: unknown, session: Session): void {
+  private fail(error: unknown, session: Uploader): void {
     this.willRetry = error instanceof HttpError && isPassing(error);
     this.trouble.value = explain(error);
     const retry = () => session.client.state === "connected" && void this.retry(session);

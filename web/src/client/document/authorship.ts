@@ -1,7 +1,7 @@
 // Who has changed each message, and when. A server's Authorship keeps the same by the same rules.
 import { fromBinary } from "@bufbuild/protobuf";
 import { AuthorshipsSchema } from "../generated/lattice/document_pb";
-import { ANCHOR_MARKER } from "./item-list";
+import { ANCHOR_MARKER } from "./item";
 import type { LocalDocument } from "./local-document";
 import type { Message } from "./message";
 import type { Change, Op } from "./ops";

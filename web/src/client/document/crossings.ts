@@ -3,7 +3,7 @@
 // its own is unsaved. So that writer takes note here, and its editor puts things right.
 // It only ever formats or deletes. Moving words would insert a copy, which a crossing edit cannot see.
 import { type Attributes, difference, patched } from "./attributes";
-import { type Item, type ItemList, LINE_MARKER, type Masks } from "./item-list";
+import { type Item, LINE_MARKER, type Masks } from "./item";
 
 /** A line's marker was styled while someone else put a new one between it and its `text`. */
 export interface PartedStyle {
@@ -20,6 +20,12 @@ export interface Surplus {
   readonly rivals: readonly Item[];
 }
 
+/** What it needs of its list. */
+interface Neighbours {
+  next(from: Item, direction: 1 | -1, test: (item: Item) => boolean): Item | undefined;
+  positionAfter(item: Item): number;
+}
+
 export const isMarker = (item: Item) => item.char === LINE_MARKER;
 export const startsLine = (item: Item) => !item.deleted && isMarker(item) && !item.isFirstMarker;
 
@@ -30,7 +36,7 @@ export class Crossings {
   /** What a marker's line started with when it was styled here. */
   private readonly styledTexts = new WeakMap<Masks, Item | undefined>();
 
-  constructor(private readonly list: ItemList) {}
+  constructor(private readonly list: Neighbours) {}
 
   get arePending(): boolean {
     return this.styles.size > 0 || this.surpluses.length > 0;

@@ -1,4 +1,4 @@
-import type { Item } from "./item-list";
+import type { Item } from "./item";
 import type { LocalDocument, LocalOp } from "./local-document";
 import type { Step } from "./ops";
 

@@ -1,6 +1,6 @@
 import { isAddress } from "../names";
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
-import { type Item, itemsOf, Masks } from "./item-list";
+import { type Item, itemsOf, Masks } from "./item";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";

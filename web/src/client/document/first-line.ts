@@ -3,7 +3,7 @@
 // this marker says what it is: wherever it ends up, it describes the first line and starts no other.
 import { type Attributes, attributesOf, difference, NO_ATTRIBUTES, patched } from "./attributes";
 import { type Edits, spansOf } from "./edits";
-import { Item, LINE_MARKER } from "./item-list";
+import { Item, LINE_MARKER } from "./item";
 import type { Message } from "./message";
 
 const FIRST = attributesOf({ first: "1" });

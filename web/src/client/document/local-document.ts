@@ -7,7 +7,7 @@ import {
 } from "../generated/lattice/document_pb";
 import { type Attributes, patched } from "./attributes";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
-import type { Item } from "./item-list";
+import type { Item } from "./item";
 import { Message } from "./message";
 import type { Change, Op, Role, Run } from "./ops";
 

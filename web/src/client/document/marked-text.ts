@@ -1,5 +1,5 @@
 import type { Attributes } from "./attributes";
-import { ANCHOR_MARKER, type Item, LINE_MARKER } from "./item-list";
+import { ANCHOR_MARKER, type Item, LINE_MARKER } from "./item";
 import { fileOf } from "./files";
 
 const STRIKE = "~~";

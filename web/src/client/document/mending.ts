@@ -2,7 +2,7 @@
 import type { PartedStyle } from "./crossings";
 import type { Edits } from "./edits";
 import { laterLineOf, NOT_FIRST } from "./first-line";
-import type { Item } from "./item-list";
+import type { Item } from "./item";
 import type { Message } from "./message";
 
 /** Gives a style to the line that now holds its text. Returns that line's marker. */

@@ -1,5 +1,6 @@
 import { sameAttributes } from "./attributes";
-import { type Item, ItemList } from "./item-list";
+import type { Item } from "./item";
+import { ItemList } from "./item-list";
 import type { Run } from "./ops";
 
 export interface MessageHeader {

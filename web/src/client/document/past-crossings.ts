@@ -1,7 +1,8 @@
 // A page that closes before it hears of a crossing edit cannot put things right. The page that gets
 // its stored deltas finds the same crossings in the history, once those deltas are saved.
 import { isMarker, startsLine } from "./crossings";
-import type { Item, ItemList } from "./item-list";
+import type { Item } from "./item";
+import type { ItemList } from "./item-list";
 import type { Change, Step } from "./ops";
 import { announcesCopy } from "./restorations";
 import type { RecentHistory } from "./unsaved-deltas";

@@ -1,7 +1,7 @@
 // A deleted item never comes back, so undo inserts a copy. Just before that it formats the deleted
 // items with RESTORED, which changes nothing, and tells other editors whose text the copy is.
 import { attributesOf } from "./attributes";
-import type { Item } from "./item-list";
+import type { Item } from "./item";
 import type { Op, Step } from "./ops";
 
 export const RESTORED = attributesOf({ restored: "1" });

@@ -8,7 +8,7 @@ import {
   laterLineOf,
   NOT_FIRST,
 } from "./first-line";
-import { type Item, LINE_MARKER } from "./item-list";
+import { type Item, LINE_MARKER } from "./item";
 import { checkRoom } from "./limits";
 import { followText } from "./mending";
 import { silenced } from "./mentions";

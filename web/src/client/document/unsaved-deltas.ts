@@ -1,5 +1,5 @@
 import { Edits } from "./edits";
-import type { Item } from "./item-list";
+import type { Item } from "./item";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
 import type { Change, Op, Step } from "./ops";

@@ -6,7 +6,7 @@ import { EarlyRefusals } from "./early-refusals";
 import { Announcer, Listeners } from "./listeners";
 import { Outbox, type Refusal, type SaveState, type SubmissionStore, type Wait } from "./outbox";
 import { type AboutConversation, Subscriptions } from "./subscriptions";
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 export interface ClientOptions extends Endpoint {
   /** The account that the token belongs to. */

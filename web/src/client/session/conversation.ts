@@ -15,7 +15,8 @@ import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
 import { changesPeople } from "./turns";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
-import { firstHead, type Head, isCreation, type Submission, Writer } from "./writer";
+import type { Submission } from "./submission";
+import { firstHead, type Head, isCreation, Writer } from "./writer";
 
 /**
  * - loading: waiting for a snapshot, at first or after a refusal. Any document is out of date.

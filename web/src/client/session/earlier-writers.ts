@@ -1,5 +1,5 @@
 import type { Backlog } from "./outbox";
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 /**
  * What one document knows of its account's other writers. A writer's unsaved deltas count the text

@@ -6,7 +6,7 @@ import { Pacing } from "./pacing";
 import { Reminders } from "./reminders";
 import { mayFollowHeld, mustFollow, peopleIn, withTurn } from "./turns";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 /** How often to look whether another client's earlier change of participants has its answer. */
 const TURN_CHECK_MS = 500;

@@ -1,4 +1,4 @@
-import type { Item } from "../document/item-list";
+import type { Item } from "../document/item";
 import type { EditEnd, LocalDocument } from "../document/local-document";
 import type { Message } from "../document/message";
 import type { Change } from "../document/ops";

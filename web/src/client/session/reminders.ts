@@ -1,4 +1,4 @@
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 /** The client that owns a delta has this long to get its answer, and to note that in the store. */
 const PATIENCE_MS = 2000;

@@ -3,7 +3,8 @@
 // typing. A removal has none: what is typed after it must not overtake it.
 import { type Op, type Role, ROLE_CHANGE_MARK } from "../document/ops";
 import { peopleIn } from "./turns";
-import type { Head, Submission, Writer } from "./writer";
+import type { Submission } from "./submission";
+import type { Head, Writer } from "./writer";
 
 export function invitation(writer: Writer, address: string, role: Role, base: Head): Submission[] {
   return alone(writer, address, [{ kind: "setParticipant", address, role }], base);

@@ -5,7 +5,8 @@ import type { Change } from "../document/ops";
 import { UnsavedDeltas } from "../document/unsaved-deltas";
 import type * as wire from "../generated/lattice/client_pb";
 import { DeltaSchema } from "../generated/lattice/document_pb";
-import { type Head, type Submission, Writer } from "./writer";
+import type { Submission } from "./submission";
+import { type Head, Writer } from "./writer";
 
 /**
  * Carries on as an earlier writer whose deltas are not saved yet, as after a reload while the host

@@ -5,7 +5,7 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
 import type { Op, Role } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 interface People {
   /** By address: the role that it ends with, or undefined for a removal. */

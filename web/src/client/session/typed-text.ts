@@ -2,13 +2,13 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { NO_ATTRIBUTES, patched } from "../document/attributes";
 import { decodeOp } from "../document/codec";
 import { stretchesOf } from "../document/edits";
-import { Item, itemsOf } from "../document/item-list";
+import { Item, itemsOf } from "../document/item";
 import type { LocalDocument, LocalOp } from "../document/local-document";
 import { markedText } from "../document/marked-text";
 import { isRoleChangeMark, type Op, type Step } from "../document/ops";
 import { isAnnouncement } from "../document/restorations";
 import { DeltaSchema } from "../generated/lattice/document_pb";
-import type { Submission } from "./writer";
+import type { Submission } from "./submission";
 
 /** What some deltas of one writer do, for people to read. */
 export interface Typing {

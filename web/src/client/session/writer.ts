@@ -5,8 +5,9 @@ import { currentOps } from "../document/current-ops";
 import { LIMITS } from "../document/limits";
 import type { LocalDocument, LocalOp } from "../document/local-document";
 import { isRoleChangeMark, randomId } from "../document/ops";
-import { type Arrivals, type Shift, shiftsBefore, takeArrivals } from "../document/shifts";
+import { type Arrivals, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
+import type { Submission } from "./submission";
 import { changesPeople } from "./turns";
 
 const LINK_BYTES = 16;
@@ -19,22 +20,6 @@ const linkTo = (delta: Uint8Array) => sha256(delta).slice(0, LINK_BYTES);
 export interface Head {
   readonly version: number;
   readonly hash: Uint8Array;
-}
-
-/** A delta as it is stored and sent. Its bytes never change once it may have been sent. */
-export interface Submission {
-  readonly conversation: string;
-  readonly writer: number;
-  readonly number: number;
-  readonly bytes: Uint8Array;
-  /** While this is unsaved, no later one is sent before it is stored. So another client may carry on. */
-  readonly last?: boolean;
-  /** Since the writer's last edits of the same messages. With them its text can be read exactly. */
-  readonly shifts?: readonly Shift[];
-  /** Set if its writer does nothing but change this address's role. */
-  readonly roleOf?: string;
-  /** Set if it changes participants, or must keep its place beside such a change. These take effect in this order, whoever writes them. */
-  readonly turn?: number;
 }
 
 export function firstHead(conversation: string): Head {
