@@ -11,7 +11,8 @@ Tags: quick
 from typing import Any
 
 from access import give
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, within
+from rig import (LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, steadily,
+                 within)
 from shards import allow_splits, split
 from sockets import Socket
 from upgrades import finish, install
@@ -81,13 +82,20 @@ def story(rig: Rig) -> str | None:
         code, body = gamma.api("cat", "GET", f"/conversations/{forced}")
         return code == 200 and body["copy"]["state"] == "stopped"
 
+    def read_left_out() -> tuple[int, Any]:
+        answer = gamma.api("cat", "GET", f"/conversations/{late}")
+        if answer[0] == 503 and gamma.nodes[0].launcher != LATTICE:
+            # After a restart, 0.5.0 doubts a host for as long as the raise is its latest change.
+            beta.post("bob", plain, "a later change")
+        return answer
+
     def fault_while_old(when: str) -> str | None:
         if not within(60, is_stopped):
             return f"{when}, Cat reads {gamma.api('cat', 'GET', f'/conversations/{forced}')}"
         inbox = {one["id"] for one in gamma.save("cat", "GET", "/conversations")["conversations"]}
         if inbox != {plain, forced, theirs, "beta.test/next"}:
             return f"{when}, Cat's inbox has {inbox}"
-        if (read := gamma.read("cat", late)) != 404:
+        if (read := steadily(read_left_out)[0]) != 404:
             return f"{when}, Cat gets {read} for what she was left out of"
         gamma.post("cat", plain, when)
         return None
