@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.Connection;
 import org.lattice.platform.Loop;
@@ -25,18 +26,23 @@ final class Forwarder implements Carrier, Connection.Listener {
   private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(8);
   private static final long MAX_BATCH_BYTES = 8 << 20;
 
+  /** So that no domain can make a message that is too long, and end the connection. */
+  private static final int MOST_TOLD_CLAIMS = 4096;
+
   private record Copy(Parcel parcel, long arrivalNanos) {}
 
   private final Loop loop;
   private final Counters counters;
 
   private final int shard;
+  private final Consumer<Forwarder> connected;
   private final TickTimer alarm;
   private final List<Copy> batch = new ArrayList<>();
   private long batchBytes;
   private @Nullable Connection connection;
 
-  Forwarder(Loop loop, Counters counters, int shard) {
+  Forwarder(Loop loop, Counters counters, int shard, Consumer<Forwarder> connected) {
+    this.connected = connected;
     this.loop = loop;
     this.counters = counters;
 
@@ -67,7 +73,24 @@ final class Forwarder implements Carrier, Connection.Listener {
       throw new ProtocolException("it says it is \"" + greeting + "\", not shard " + shard);
     }
     connection = opened;
+    connected.accept(this);
     flush();
+  }
+
+  /** This must not be lost, and a new connection begins with it. */
+  void tell(String domain, List<? extends Claims.Claim<?>> all) {
+    if (connection == null) {
+      return;
+    }
+    var claims = all.subList(Math.max(0, all.size() - MOST_TOLD_CLAIMS), all.size());
+    ByteBuf out =
+        connection.startFrame(1 + Wire.nameBytes(domain) + Wire.CLAIM_BYTES * claims.size());
+    if (out == null) {
+      connection.close("the other shard is not keeping up");
+    } else {
+      Wire.writeName(out.writeByte(Wire.CLAIMED), domain);
+      Wire.writeClaims(out, claims);
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.lattice.platform.Loop;
@@ -79,6 +80,11 @@ final class Mailboxes {
         mailboxes.remove(domain);
       }
     }
+  }
+
+  List<Claims.Claim<Claimant>> claims(String domain) {
+    Mailbox mailbox = mailboxes.get(domain);
+    return mailbox == null ? List.of() : mailbox.claims.all();
   }
 
   private Mailbox mailbox(String domain) {

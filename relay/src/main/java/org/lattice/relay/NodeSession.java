@@ -2,6 +2,7 @@ package org.lattice.relay;
 
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
+import java.util.List;
 import org.lattice.network.Connection;
 import org.lattice.platform.Senders;
 import org.lattice.relay.fault.Parcel;
@@ -13,8 +14,15 @@ final class NodeSession implements Session, Mailboxes.Claimant {
   private final String domain;
   private final Uplink uplink;
   private final Mailboxes mailboxes;
+  private final Runnable claimsChanged;
 
-  NodeSession(Connection connection, String domain, Uplink uplink, Mailboxes mailboxes) {
+  NodeSession(
+      Connection connection,
+      String domain,
+      Uplink uplink,
+      Mailboxes mailboxes,
+      Runnable claimsChanged) {
+    this.claimsChanged = claimsChanged;
     this.connection = connection;
     this.domain = domain;
     this.uplink = uplink;
@@ -31,13 +39,15 @@ final class NodeSession implements Session, Mailboxes.Claimant {
           uplink.send(parcel);
         }
       }
-      case Wire.CLAIM -> {
-        mailboxes.release(domain, this);
-        mailboxes.claim(domain, this, Senders.ALL, Wire.readLong(body));
+      case Wire.CLAIM -> claim(List.of(new Claims.Claim<>(this, Senders.ALL, Wire.readLong(body))));
+      case Wire.CLAIM_SOME -> {
+        if (body.readableBytes() > Wire.MAX_CLAIMS * Wire.CLAIM_BYTES) {
+          throw new ProtocolException("it made over " + Wire.MAX_CLAIMS + " claims");
+        }
+        claim(Wire.readClaims(body, this));
       }
-      case Wire.CLAIM_SOME -> claimSome(body);
       case Wire.RELEASE -> {
-        mailboxes.release(domain, this);
+        claim(List.of());
         if (body.isReadable()) {
           Wire.send(connection, Wire.DIVIDES, new byte[0]);
         }
@@ -46,20 +56,15 @@ final class NodeSession implements Session, Mailboxes.Claimant {
     }
   }
 
-  private void claimSome(ByteBuf body) throws ProtocolException {
+  private void claim(List<Claims.Claim<NodeSession>> claims) {
     mailboxes.release(domain, this);
-    for (int claims = 0; body.isReadable(); claims++) {
-      if (claims == Wire.MAX_CLAIMS) {
-        throw new ProtocolException("it made over " + claims + " claims");
-      }
-      Senders senders = new Senders(Wire.readLong(body), Wire.readLong(body));
-      mailboxes.claim(domain, this, senders, Wire.readLong(body));
-    }
+    claims.forEach(claim -> mailboxes.claim(domain, this, claim.senders(), claim.term()));
+    claimsChanged.run();
   }
 
   @Override
   public void closed() {
-    mailboxes.release(domain, this);
+    claim(List.of());
   }
 
   @Override

@@ -133,14 +133,9 @@ public final class RelayClient implements RelayPort {
     List<Claims.Claim<Receiver>> all = claims.all();
     claimsSome = all.stream().anyMatch(claim -> !claim.senders().equals(Senders.ALL));
     if (claimsSome && divides) {
-      ByteBuf out = startUrgent(1 + 3 * Long.BYTES * all.size());
+      ByteBuf out = startUrgent(1 + Wire.CLAIM_BYTES * all.size());
       if (out != null) {
-        out.writeByte(Wire.CLAIM_SOME);
-        for (Claims.Claim<Receiver> claim : all) {
-          out.writeLong(claim.senders().from())
-              .writeLong(claim.senders().to())
-              .writeLong(claim.term());
-        }
+        Wire.writeClaims(out.writeByte(Wire.CLAIM_SOME), all);
       }
     } else if (claimsSome || all.isEmpty()) {
       ByteBuf out = startUrgent(1);

@@ -96,7 +96,11 @@ public record RelayConfig(
         throw table.error(ConfigFile.quote(domain), "is not a domain name");
       }
     }
-    return new Placement(shards, pinned);
+    List<String> spread = file.has("spread") ? file.strings("spread") : List.of();
+    if (!spread.stream().allMatch(Names::isDomain)) {
+      throw file.error("spread", "must hold domain names");
+    }
+    return new Placement(shards, pinned, Set.copyOf(spread));
   }
 
   private static Protection readProtection(ConfigFile file) throws ConfigException {

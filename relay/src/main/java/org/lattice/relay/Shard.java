@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.primitives.Ints;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.ProtocolException;
@@ -53,6 +54,8 @@ final class Shard {
   private final Downlink downlink;
   private final Mailboxes mailboxes;
   private final FaultSwitch faults;
+  private final SpreadClaims spread;
+  private final SpreadClaims.Teller own;
   private final Map<Integer, Dialer> otherShards = new ConcurrentSkipListMap<>();
   private String lastFailure = "";
   private long nextLogNanos;
@@ -71,8 +74,11 @@ final class Shard {
     downlink = new Downlink(loop, counters, maxBytes / 2, mailboxes::deliver);
     uplink = new Uplink(loop, counters, maxBytes / 8, this::route);
     faults = new FaultSwitch(config.faults(), number, this::setFaults);
+    spread = new SpreadClaims(config.placement());
+    own = spread.new Teller(number);
     for (int shard = 0; shard < config.shards().addresses().size(); shard++) {
-      carriers.add(shard == number ? downlink : new Forwarder(loop, counters, shard));
+      carriers.add(
+          shard == number ? downlink : new Forwarder(loop, counters, shard, this::tellAllClaims));
     }
   }
 
@@ -110,7 +116,20 @@ final class Shard {
   }
 
   private void route(Parcel parcel, long arrivalNanos) {
-    carriers.get(config.placement().shardOf(parcel.to())).carry(parcel, arrivalNanos);
+    carriers.get(spread.shardFor(parcel)).carry(parcel, arrivalNanos);
+  }
+
+  private void tellAllClaims(Forwarder to) {
+    config.placement().spread().forEach(domain -> to.tell(domain, mailboxes.claims(domain)));
+  }
+
+  private void tellClaims(String domain) {
+    own.tell(domain, mailboxes.claims(domain));
+    for (Carrier carrier : carriers) {
+      if (carrier instanceof Forwarder forwarder) {
+        forwarder.tell(domain, mailboxes.claims(domain));
+      }
+    }
   }
 
   private void setFaults(Faults next) {
@@ -124,7 +143,10 @@ final class Shard {
     }
     connection.requirePeer(Subject.Role.RELAY);
     if (greeting.startsWith(Wire.SHARD_GREETING)) {
-      return new ShardSession(endpoint.loop(), downlink);
+      Integer other = Ints.tryParse(greeting.substring(Wire.SHARD_GREETING.length()));
+      if (other != null && other >= 0 && other < carriers.size()) {
+        return new ShardSession(endpoint.loop(), downlink, spread.new Teller(other));
+      }
     }
     if (greeting.equals(Wire.CONTROL_GREETING)) {
       return new ControlSession(connection, faults, counters);
@@ -138,8 +160,11 @@ final class Shard {
     }
     connection.requireNodeOf(domain);
     int home = config.placement().shardOf(domain);
+    if (config.placement().spread().contains(domain)) {
+      return new NodeSession(connection, domain, uplink, mailboxes, () -> tellClaims(domain));
+    }
     if (home == number) {
-      return new NodeSession(connection, domain, uplink, mailboxes);
+      return new NodeSession(connection, domain, uplink, mailboxes, () -> {});
     }
     String address = Addresses.format(config.shards().addresses().get(home));
     String reason = domain + " belongs to the relay shard at " + address;

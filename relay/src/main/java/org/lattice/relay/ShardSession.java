@@ -14,11 +14,13 @@ final class ShardSession implements Session {
 
   private final Loop loop;
   private final Downlink downlink;
+  private final SpreadClaims.Teller teller;
   private final PeerClock clock = new PeerClock();
   private final long[] arrivals = new long[Wire.MAX_FORWARDED_COPIES];
   private long batchNanos;
 
-  ShardSession(Loop loop, Downlink downlink) {
+  ShardSession(Loop loop, Downlink downlink, SpreadClaims.Teller teller) {
+    this.teller = teller;
     this.loop = loop;
     this.downlink = downlink;
   }
@@ -30,9 +32,16 @@ final class ShardSession implements Session {
       clock.observe(Wire.readLong(body), batchNanos);
     } else if (kind == Wire.FORWARD && clock.isKnown()) {
       forward(body);
+    } else if (kind == Wire.CLAIMED) {
+      teller.tell(Wire.readName(body), Wire.readClaims(body, this));
     } else {
       throw Wire.unexpected(kind);
     }
+  }
+
+  @Override
+  public void closed() {
+    teller.leave();
   }
 
   private void forward(ByteBuf body) throws ProtocolException {

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
 import org.lattice.document.Names;
 import org.lattice.network.Connection;
 import org.lattice.network.Protocol;
 import org.lattice.platform.RelayPort;
+import org.lattice.platform.Senders;
 
 /** The constants and fields of the relay's protocol, which docs/relay.md specifies. */
 final class Wire {
@@ -29,12 +32,14 @@ final class Wire {
   // From one shard to another.
   static final int CLOCK = 6;
   static final int FORWARD = 7;
+  static final int CLAIMED = 12;
 
   // Between a controller and a shard.
   static final int REQUEST = 8;
   static final int REPLY = 9;
 
   static final int MAX_CLAIMS = 256;
+  static final int CLAIM_BYTES = 3 * Long.BYTES;
   static final int MAX_SENT_COPIES = 4;
   static final int MAX_FORWARDED_COPIES = 2 * MAX_SENT_COPIES;
   private static final int MAX_HEADER_BYTES = 1024;
@@ -78,6 +83,22 @@ final class Wire {
 
   static long readLong(ByteBuf in) throws ProtocolException {
     return require(in, Long.BYTES).readLong();
+  }
+
+  /** Each claim's first key, end key and term. */
+  static void writeClaims(ByteBuf out, List<? extends Claims.Claim<?>> claims) {
+    for (Claims.Claim<?> claim : claims) {
+      out.writeLong(claim.senders().from()).writeLong(claim.senders().to()).writeLong(claim.term());
+    }
+  }
+
+  /** They are the rest of the message. */
+  static <T> List<Claims.Claim<T>> readClaims(ByteBuf in, T holder) throws ProtocolException {
+    List<Claims.Claim<T>> claims = new ArrayList<>();
+    while (in.isReadable()) {
+      claims.add(new Claims.Claim<>(holder, new Senders(readLong(in), readLong(in)), readLong(in)));
+    }
+    return claims;
   }
 
   /** The carried frame is always the rest of the message. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,9 +28,11 @@ class RelayConfigTest {
   @Test
   void placesADomainByItsPinOrElseByTheChecksumOfItsName() throws Exception {
     assertThat(read(TWO_SHARDS + "[placement]\n'123456789' = 1\n'a.test' = 0").placement())
-        .isEqualTo(new Placement(2, Map.of("123456789", 1, "a.test", 0)));
-    assertThat(new Placement(1000, Map.of()).shardOf("123456789")).isEqualTo(0xCBF43926L % 1000);
-    assertThat(new Placement(1000, Map.of("123456789", 1)).shardOf("123456789")).isEqualTo(1);
+        .isEqualTo(new Placement(2, Map.of("123456789", 1, "a.test", 0), Set.of()));
+    assertThat(new Placement(1000, Map.of(), Set.of()).shardOf("123456789"))
+        .isEqualTo(0xCBF43926L % 1000);
+    assertThat(new Placement(1000, Map.of("123456789", 1), Set.of()).shardOf("123456789"))
+        .isEqualTo(1);
   }
 
   @Test
@@ -39,6 +42,7 @@ class RelayConfigTest {
             "run = [1, 1]", ":2: run must list at least one shard, and none twice",
             "[placement]\n'a.test' = 2", ":3: placement.\"a.test\" must be from 0 to 1",
             "[placement]\n'A B' = 0", ":3: placement.\"A B\" is not a domain name",
+            "spread = ['A B']", ":2: spread must hold domain names",
             "[faults]\nalow = true", ":3: faults.alow is not a setting",
             "keys = 'nowhere'", ":2: keys cannot be used")
         .forEach(

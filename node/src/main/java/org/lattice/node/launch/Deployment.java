@@ -19,6 +19,9 @@ import org.lattice.trust.folder.FederationFolders;
  * copied to each machine.
  */
 public record Deployment(Path dir) {
+  /** Six busy nodes of four cores take about a quarter of a relay shard's thread. */
+  private static final int NODES_PER_RELAY_SHARD = 6;
+
   /** Writes the configuration afresh. Keys and data that are already there are kept. */
   public static Deployment write(Layout layout, Path dir) throws IOException {
     return write(layout, dir, List.of());
@@ -74,8 +77,9 @@ public record Deployment(Path dir) {
 
   private static String nodeText(Layout layout, int domainIndex, int index) {
     Layout.Domain domain = layout.domains().get(domainIndex);
+    int place = domainIndex + index % shardsFor(domain);
     List<Layout.Shard> shards =
-        layout.relays().stream().map(relay -> relay.get(domainIndex % relay.size())).toList();
+        layout.relays().stream().map(relay -> relay.get(place % relay.size())).toList();
     // The release before reads only the first form.
     String relays =
         shards.size() == 1 ? "relay = " + quoted(shards) : "relays = [" + quoted(shards) + "]";
@@ -107,6 +111,10 @@ public record Deployment(Path dir) {
     return text.toString();
   }
 
+  private static int shardsFor(Layout.Domain domain) {
+    return Math.ceilDiv(domain.nodes().size(), NODES_PER_RELAY_SHARD);
+  }
+
   private static String memberText(Layout layout, Layout.Node node) {
     String scheme = layout.tls() ? "https://" : "http://";
     return "url = %s\naddress = %s\n"
@@ -123,6 +131,14 @@ public record Deployment(Path dir) {
       text.append("monitor = ")
           .append(quote(HostAndPort.fromParts(own.host(), own.monitorPort())))
           .append('\n');
+    }
+    List<String> spread =
+        layout.domains().stream()
+            .filter(domain -> shardsFor(domain) > 1)
+            .map(domain -> quote(domain.name()))
+            .toList();
+    if (!spread.isEmpty()) {
+      text.append("spread = ").append(spread).append('\n');
     }
     if (layout.tls()) {
       text.append("keys = \"../keys/relay\"\n");
