@@ -1,7 +1,7 @@
 # Bugs
 
 One entry for each bug that a tester found: who found it, how it showed, its cause, its fix and its test. The testers are models that did not write the code.
-Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [tests/system](../../tests/system/README.md) has the scripts that other tests do not replace. The README lists [what is open](../../README.md#known-issues).
+Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [tests/system](../../tests/system/README.md) has the scripts that other tests do not replace. [The known issues](../../docs/known-issues.md) are those that are open.
 
 | Bug | Entry |
 |---|---|
