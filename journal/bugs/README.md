@@ -624,6 +624,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | U41 | [Answers to opens waited behind backlogs](U41-opens-behind-a-backlog.md) |
 | U7 | [A follower that was away did not notice a rolled-back host](U7-follower-that-was-away-missed-a-rollback.md) |
 | - | [What the testers of a rollout and of access saw once](rollout-seen-once.md) |
+| - | [Browser tests that depended on the machine's speed](browser-tests-on-a-busy-machine.md) |
 | - | [The test of a closed conversation crossed news of it](closing-crossed-inbox-news.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
 | Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |

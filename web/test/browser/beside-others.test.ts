@@ -1,6 +1,7 @@
 // What one person does while another types in the same place.
 import { expect, test } from "vitest";
 import { TITLE_PAUSE_MS } from "../../src/app/conversation/title-field";
+import { SETTLE_MS } from "../../src/app/conversation/title-intake";
 import { attributesOf, NO_ATTRIBUTES } from "../../src/client";
 import { typeAt } from "../support/documents";
 import { ALICE, BOB, saved } from "../support/federation";
@@ -17,10 +18,18 @@ async function sharedTitle(title: string) {
   };
   const becomes = (value: string) =>
     expect.poll(() => alice.document?.attributes.get("title")).toBe(value);
+  /** Bob's field takes in a title once that has come to rest. Then his clock stands still. */
+  const takeIn = async (value: string) => {
+    await bob.holdClock();
+    await retitle(value);
+    await bob.page.getByRole("heading", { name: value, exact: true }).waitFor();
+    await bob.holdClock(SETTLE_MS);
+    await expect.poll(() => field.inputValue()).toBe(value);
+  };
   await retitle(title);
   await field.focus();
   await bob.press("End");
-  return { alice, bob, field, retitle, becomes };
+  return { alice, bob, field, retitle, takeIn, becomes };
 }
 
 test("typing in the title goes on after someone else's change", async () => {
@@ -34,18 +43,9 @@ test("typing in the title goes on after someone else's change", async () => {
   await becomes("SEV1 Outage on 1 June!");
 });
 
-/** No title comes to rest, and no typing pauses. */
-function stopClocks({ page }: Person): Promise<void> {
-  return page.evaluate(() => {
-    const [nowMs, dateMs] = [performance.now(), Date.now()];
-    performance.now = () => nowMs;
-    Date.now = () => dateMs;
-  });
-}
-
 test("someone who starts on the title just after another does not take in their first letter", async () => {
   const { bob, retitle, becomes } = await sharedTitle("Outage");
-  await stopClocks(bob);
+  await bob.holdClock();
   await retitle("SOutage");
   await bob.type(" today");
   await becomes("Outage today");
@@ -56,7 +56,7 @@ test.for([
   ["Lunch", "Party"],
 ] as const)("%s and %s, typed over the title key by key, are not mixed", async ([hers, his]) => {
   const { bob, retitle, becomes } = await sharedTitle("Outage");
-  await stopClocks(bob);
+  await bob.holdClock();
   await bob.press("Control+a");
   for (let i = 1; i <= his.length; i++) {
     const title = hers.slice(0, i).trim();
@@ -78,10 +78,8 @@ test("an idle field shows what was typed at its caret, which stays after its bla
 });
 
 test("someone who has taken in another's first letter gives it back when keys cross", async () => {
-  const { bob, field, retitle, becomes } = await sharedTitle("Outage");
-  await bob.page.clock.setFixedTime(Date.now());
-  await retitle("SOutage");
-  await expect.poll(() => field.inputValue()).toBe("SOutage");
+  const { bob, retitle, takeIn, becomes } = await sharedTitle("Outage");
+  await takeIn("SOutage");
   await bob.type(" to");
   await becomes("SOutage to");
   await retitle("SEOutage");
@@ -90,10 +88,8 @@ test("someone who has taken in another's first letter gives it back when keys cr
 });
 
 test("so does someone whose key is saved after the one that it crossed", async () => {
-  const { alice, bob, field, retitle, becomes } = await sharedTitle("Outage");
-  await bob.page.clock.setFixedTime(Date.now());
-  await retitle("SOutage");
-  await expect.poll(() => field.inputValue()).toBe("SOutage");
+  const { alice, bob, takeIn, becomes } = await sharedTitle("Outage");
+  await takeIn("SOutage");
   const resume = bob.holdIncoming();
   alice.edit((edits) => edits.setAttribute("title", "SEOutage"));
   await saved(alice);
@@ -106,7 +102,7 @@ test("so does someone whose key is saved after the one that it crossed", async (
 
 test("two who type in the title at once leave one's whole title, and the other is told", async () => {
   const { bob, field, retitle, becomes } = await sharedTitle("Outage");
-  await bob.page.clock.setFixedTime(Date.now());
+  await bob.holdClock();
   // Neither has seen any of the other's keys before their own next one.
   for (const [key, theirs] of [
     [" o", "S Outage"],
@@ -133,8 +129,7 @@ test("a title that arrives long after one's own is told of, unless it only adds 
     await bob.page.getByLabel("Title", { exact: true }).press("End");
     await bob.type(`${text}\n`);
     await becomes(title);
-    const nowMs = await bob.page.evaluate(() => Date.now());
-    await bob.page.clock.setFixedTime(nowMs + TITLE_PAUSE_MS);
+    await bob.holdClock(TITLE_PAUSE_MS);
   };
   await typeAndLeave("s", "Outages");
   await retitle("Two Outages");
@@ -149,7 +144,7 @@ test("a title that arrives long after one's own is told of, unless it only adds 
 
 test("someone whose key replaces a title that their field never showed is told", async () => {
   const { bob, field, retitle, becomes } = await sharedTitle("Outage");
-  await bob.page.clock.setFixedTime(Date.now());
+  await bob.holdClock();
   await bob.type(" db");
   await becomes("Outage db");
   expect(await bob.page.locator(".title-notice").count()).toBe(0);

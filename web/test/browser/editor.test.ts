@@ -197,18 +197,11 @@ test("typing goes on in a message that someone deletes, which goes if it is left
   await bob.sees("once more");
 });
 
-/** Stops the clock by which the page times pauses, so much later than it stands. */
-const holdTimers = ({ page }: Person, laterMs = 0) =>
-  page.evaluate((ms) => {
-    const nowMs = performance.now() + ms;
-    performance.now = () => nowMs;
-  }, laterMs);
-
 test("typing that runs on after losing the right to edit starts no shortcut", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("one"));
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.point(0, "one");
-  await holdTimers(bob);
+  await bob.holdClock();
   await bob.type(" o");
   await bob.hasStatus("Saved");
   conversation.edit((edits) => edits.setParticipant(BOB, "reader"));
@@ -216,7 +209,7 @@ test("typing that runs on after losing the right to edit starts no shortcut", as
   await bob.type("cc");
   expect(await bob.page.getByRole("dialog").count()).toBe(0);
 
-  await holdTimers(bob, 3000);
+  await bob.holdClock(3000);
   await bob.type("c");
   await bob.page.getByRole("dialog").waitFor();
 });
@@ -236,7 +229,7 @@ test("undo among others", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("Note: "));
   const [alice, bob] = [await Person.arrive(ALICE, id), await Person.arrive(BOB, id)];
   // A pause in typing would start a new step to undo, so Bob's clock stands still.
-  await holdTimers(bob);
+  await bob.holdClock();
   await bob.point(0, "Note: ");
   await bob.press("Control+z");
   await bob.type("the disk is full");

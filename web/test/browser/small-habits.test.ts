@@ -28,7 +28,7 @@ test("an address becomes a link on Enter, and in pasted text", async () => {
 
 test("one undo takes back typing over a selection, also after playback", async () => {
   const { bob, becomes } = await neighbours("Status: unknown");
-  await bob.page.clock.setFixedTime(Date.now());
+  await bob.holdClock();
   await bob.point(0, "unknown", "select");
   await bob.type("fixed");
   await becomes("Status: fixed");
@@ -46,8 +46,8 @@ test("a composition is undone whole, however long its candidates were weighed", 
   const { bob, becomes } = await neighbours("A");
   const { compose, commit } = await inputMethodOf(bob);
   await bob.point(0, "A");
-  for (const [turn, candidate] of ["かんじ", "感じ", "漢字"].entries()) {
-    await bob.page.clock.setFixedTime(Date.now() + turn * 2000);
+  for (const candidate of ["かんじ", "感じ", "漢字"]) {
+    await bob.holdClock(2000);
     await compose(candidate);
     await becomes(`A${candidate}`);
   }

@@ -1,15 +1,22 @@
 // `lattice bench --like-browsers` imitates the page. Both are held to one record of what they send.
-import { fromBinary } from "@bufbuild/protobuf";
 import { readFileSync } from "node:fs";
+import { setTimeout as pause } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { ENTRY_GAPS } from "../../src/app/account/inbox-pace";
 import { MOST_FOLLOWED_PEOPLE } from "../../src/app/conversation/crowds";
 import { MARK_GAPS } from "../../src/app/conversation/read-mark";
 import { type Conversation, HttpApi } from "../../src/client";
-import { ClientFrameSchema } from "../../src/client/generated/lattice/client_pb";
 import { typeAt } from "../support/documents";
-import { BOB, credentialsOf, homeOf, saved, startConversation } from "../support/federation";
+import {
+  BOB,
+  credentialsOf,
+  homeOf,
+  newAccount,
+  saved,
+  startConversation,
+} from "../support/federation";
 import { Person } from "../support/person";
+import { Traffic } from "../support/traffic";
 
 type Range = readonly [number, number];
 
@@ -20,40 +27,25 @@ const record = JSON.parse(
   steps: Record<string, Record<string, Range>>;
 };
 
-const apiOfBob = async () => new HttpApi(() => homeOf(BOB).urls, (await credentialsOf(BOB)).token);
-const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+const apiOf = async (address: string) =>
+  new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
 
-/** Counts the page's calls and messages by kind. `take` returns those since the last time. */
-function listenTo({ page }: Person) {
-  let counts: Record<string, number> = {};
-  const count = (kind: string) => (counts[kind] = (counts[kind] ?? 0) + 1);
-  page.on("request", (request) => {
-    const { pathname, searchParams } = new URL(request.url());
-    const kind = searchParams.has("parent") ? "replies" : pathname.split("/").at(-1);
-    // Whether it needs a second list depends on what other tests have left in this inbox.
-    if (pathname.startsWith("/v1/") && !searchParams.has("unread"))
-      count(`${request.method()} ${kind}`);
-  });
-  page.on("websocket", (socket) =>
-    socket.on("framesent", ({ payload }) => {
-      for (const { kind } of fromBinary(ClientFrameSchema, Buffer.from(payload)).messages)
-        count(kind.case === "cursors" && kind.value.cursors[0]?.read ? "mark" : String(kind.case));
-    }),
-  );
-  return () => {
-    const taken = counts;
-    counts = {};
-    return taken;
-  };
+async function reaches(conversation: Conversation, address: string): Promise<void> {
+  await saved(conversation);
+  const api = await apiOf(address);
+  await expect
+    .poll(async () => (await api.entry(conversation.id)).version)
+    .toBe(conversation.version);
 }
 
-async function typeIn(conversation: Conversation): Promise<void> {
+/** The page's time stands until its server has the first key, and the last. */
+async function typeIn(conversation: Conversation, reader: string, traffic: Traffic): Promise<void> {
   const message = conversation.document?.messages[0] ?? expect.unreachable();
-  for (let key = 0; key < record.keys; key++) {
+  for (let key = 1; key <= record.keys; key++) {
     conversation.edit((edits) => typeAt(message.items.length, "x")(edits, message));
-    await pause(record.keyGapMs);
+    if (key === 1 || key === record.keys) await reaches(conversation, reader);
+    await traffic.pass(record.keyGapMs);
   }
-  await saved(conversation);
 }
 
 function setHidden({ page }: Person, hidden: boolean): Promise<void> {
@@ -72,47 +64,47 @@ test("the page keeps the paces of the record", () => {
 });
 
 test("the page sends what the record says", async () => {
-  const other = await startConversation([BOB], (edits) => edits.post("Elsewhere"));
+  const reader = await newAccount();
+  const other = await startConversation([reader], (edits) => edits.post("Elsewhere"));
   // A namesake would be asked whether it is a successor.
-  const alice = await startConversation([BOB], (edits) => {
+  const alice = await startConversation([reader], (edits) => {
     edits.setAttribute("title", crypto.randomUUID());
     edits.post("Here");
   });
-  await expect.poll(async () => (await (await apiOfBob()).entry(alice.id)).version).toBe(2);
-  const bob = await Person.arrive(BOB);
-  await bob.page.goto("/favicon.svg");
-  await bob.page.addInitScript(() => {
-    window.WebSocket = new Proxy(WebSocket, {
-      construct(Socket, [url]: [string]) {
-        const socket = new Socket(url);
-        addEventListener("cut", () => socket.close(), { once: true });
-        return socket;
-      },
-    });
-  });
-  const take = listenTo(bob);
+  await reaches(other, reader);
+  await reaches(alice, reader);
+  const bob = await Person.arrive(reader);
+  const traffic = await Traffic.of(bob.page);
+  const hears = (conversation: Conversation) => typeIn(conversation, reader, traffic);
   const steps: Record<string, () => Promise<unknown>> = {
-    opens: () => bob.page.goto(`/#/${alice.id}`),
-    reads: () => typeIn(alice),
-    types: async () => {
-      await bob.point(0, "Here");
-      await bob.page.keyboard.type("y".repeat(record.keys), { delay: record.keyGapMs });
+    opens: async () => {
+      await bob.page.goto(`/#/${alice.id}`);
+      await traffic.passUntil(() => bob.editor(0).isVisible());
     },
-    idles: () => pause(record.restMs),
-    "hears of another": () => typeIn(other),
-    reconnects: () => bob.page.evaluate(() => dispatchEvent(new Event("cut"))),
-    "is hidden": () => setHidden(bob, true).then(() => typeIn(alice)),
-    "stays hidden": () => pause(2 * record.restMs).then(() => typeIn(alice)),
-    "is shown": () =>
-      setHidden(bob, false).then(() =>
-        expect.poll(() => bob.texts()).toEqual([alice.document?.messages[0]?.text]),
-      ),
+    reads: () => hears(alice),
+    types: async () => {
+      await bob.editor(0).click();
+      for (let key = 0; key < record.keys; key++) {
+        await bob.type("y");
+        await traffic.pass(record.keyGapMs);
+      }
+    },
+    idles: () => traffic.pass(record.restMs),
+    "hears of another": () => hears(other),
+    reconnects: () => traffic.cut(),
+    "is hidden": () => setHidden(bob, true).then(() => hears(alice)),
+    "stays hidden": () => traffic.pass(2 * record.restMs).then(() => hears(alice)),
+    "is shown": async () => {
+      await setHidden(bob, false);
+      const text = alice.document?.messages[0]?.text;
+      await traffic.passUntil(async () => (await bob.texts())[0] === text);
+    },
   };
   let allNames = 0;
   for (const [step, expected] of Object.entries(record.steps)) {
     await (steps[step] ?? expect.unreachable())();
-    await pause(record.restMs);
-    const { "GET names": names = 0, ...sent } = take();
+    await traffic.pass(record.restMs);
+    const { "GET names": names = 0, ...sent } = traffic.take();
     allNames += names;
     const strays = Object.keys({ ...sent, ...expected }).filter((kind) => {
       const [least, most] = expected[kind] ?? [0, 0];
@@ -138,7 +130,7 @@ test("a hidden tab leaves the room for as long as it is hidden", async () => {
 
 test("what was read between two hidings does not count as unread", async () => {
   const alice = await startConversation([BOB], (edits) => edits.post("Here"));
-  const api = await apiOfBob();
+  const api = await apiOf(BOB);
   const bob = await Person.arrive(BOB, alice.id);
   const row = bob.page.locator(`nav a[href="#/${alice.id}"]`);
   const readVersion = async () => (await api.entry(alice.id)).readVersion;
@@ -155,24 +147,28 @@ test("what was read between two hidings does not count as unread", async () => {
 });
 
 test("typing in a conversation that is muted and archived costs one entry", async () => {
-  const alice = await startConversation([BOB], (edits) => edits.post("Noise"));
-  const api = await apiOfBob();
-  await expect.poll(async () => (await api.entry(alice.id)).version).toBe(2);
-  await api.choose(alice.id, { muted: true, archived: true });
-  const bob = await Person.arrive(BOB);
-  await pause(record.restMs);
-  const take = listenTo(bob);
-  await typeIn(alice);
-  await typeIn(alice);
-  await expect.poll(async () => (await api.entry(alice.id)).version).toBe(alice.version);
-  await pause(record.restMs);
-  expect(take()).toEqual({ "GET entry": 1 });
+  const reader = await newAccount();
+  const alice = await startConversation([reader], (edits) => edits.post("Noise"));
+  await reaches(alice, reader);
+  await (await apiOf(reader)).choose(alice.id, { muted: true, archived: true });
+  const bob = await Person.arrive(reader);
+  const traffic = await Traffic.of(bob.page);
+  await bob.page.goto("/");
+  await traffic.passUntil(() => bob.page.locator(".account .avatar.here").isVisible());
+  await traffic.pass(record.restMs);
+  traffic.take();
+  await typeIn(alice, reader, traffic);
+  await typeIn(alice, reader, traffic);
+  await traffic.pass(record.restMs);
+  expect(traffic.take()).toEqual({ "GET entry": 1 });
 });
 
 test("the open conversation's entry follows its text and title", async () => {
-  const alice = await startConversation([BOB], (edits) => edits.post("First"));
-  const later = await startConversation([BOB], (edits) => edits.post("Later"));
-  const bob = await Person.arrive(BOB, alice.id);
+  const reader = await newAccount();
+  const alice = await startConversation([reader], (edits) => edits.post("First"));
+  await reaches(alice, reader);
+  const later = await startConversation([reader], (edits) => edits.post("Later"));
+  const bob = await Person.arrive(reader, alice.id);
   const top = bob.page.locator("nav a.entry").first();
   await expect.poll(() => top.getAttribute("href")).toBe(`#/${later.id}`);
   alice.edit((edits) => {

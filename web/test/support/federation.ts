@@ -15,6 +15,8 @@ export const ALICE = "alice@alpha.test";
 export const BOB = "bob@beta.test";
 export const CAROL = "carol@gamma.test";
 
+const NEW_PASSWORD = "a password";
+
 const signIns = new Map<string, Promise<Credentials>>();
 
 export function homeOf(address: string): Domain {
@@ -23,7 +25,23 @@ export function homeOf(address: string): Domain {
 }
 
 export function passwordOf(address: string): string {
-  return homeOf(address).users.find(({ name }) => name === userOf(address))?.password ?? "";
+  const { users } = homeOf(address);
+  return users.find(({ name }) => name === userOf(address))?.password ?? NEW_PASSWORD;
+}
+
+/** An account in Bob's domain, for a test that must hear nothing of earlier tests. */
+export async function newAccount(): Promise<string> {
+  const { urls, adminSecret } = homeOf(BOB);
+  const name = `u${crypto.randomUUID().slice(0, 8)}`;
+  await vi.waitFor(async () => {
+    const response = await fetch(`${urls[0]}/admin/accounts`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${adminSecret}` },
+      body: JSON.stringify([{ name, password: NEW_PASSWORD }]),
+    });
+    expect(response.ok, await response.text()).toBe(true);
+  }, inject("patienceMs"));
+  return `${name}@${domainOf(BOB)}`;
 }
 
 /** Signs in once for each test file, because signing in is slow on purpose. */

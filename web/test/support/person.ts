@@ -161,6 +161,14 @@ export class Person {
     for (const key of keys) await this.page.keyboard.press(key);
   }
 
+  /** Stops the clock by which the page times pauses, so much later than it stands. Timers still fire. */
+  async holdClock(laterMs = 0): Promise<void> {
+    await this.page.evaluate((ms) => {
+      const nowMs = Math.ceil(performance.now()) + ms;
+      performance.now = () => nowMs;
+    }, laterMs);
+  }
+
   /** Puts the caret after some words of a message, or selects them. */
   async point(index: number, words: string, how: "after" | "select" = "after"): Promise<void> {
     await this.editor(index).evaluate(

@@ -9,7 +9,7 @@ import {
 } from "./title-field";
 
 /** A title that changed this lately may be half typed. */
-const SETTLE_MS = 1000;
+export const SETTLE_MS = 1000;
 
 /**
  * What a field with the caret takes in of others' titles. One that builds on the field's own is taken at
