@@ -66,3 +66,8 @@ A leader with all the clients also makes its failure move every client, which is
 A client's node that sends to the relay itself was not built or measured.
 
 [round-switches.patch](../benchmarks/variants/round-switches.patch) has the options, and [early-packets-wait.patch](../benchmarks/variants/early-packets-wait.patch) the waiting.
+
+## Where every commit is late
+
+Between borrowed machines a commit took 8 ms, so the wait never saved a sync, and cost the second follower's viewers 3 ms at each of a keystroke's two commits.
+After two late commits in a row, the next 32 entries now go to both followers at once. With hops of 3 ms in the simulation, over 90 of 100 entries are applied on both within 5 ms, where none was. It was not timed by itself on real machines.

@@ -192,6 +192,21 @@ class ReplicaTest {
   }
 
   @Test
+  void whereEveryCommitIsLateBothFollowersNearlyAlwaysApplyAtOnce() {
+    domain.disks.forEach(disk -> disk.setLatency(Duration.ofMillis(1)));
+    domain.network.setDelay(Duration.ofMillis(3), Duration.ofMillis(3));
+    int prompt = 0;
+    for (int i = 0; i < 100; i++) {
+      long before = applied(leader);
+      domain.node(leader).machine().propose(100);
+      domain.runFor(5);
+      prompt += Math.min(applied(follower), applied(other)) > before ? 1 : 0;
+      domain.runFor(15);
+    }
+    assertThat(prompt).isGreaterThan(90);
+  }
+
+  @Test
   void aFollowerCommitsWithoutItsAnswerReachingTheLeader() {
     long before = domain.history.lastIndex();
     proposeUnanswered();

@@ -22,6 +22,9 @@ final class Leading {
   /** A leader that is this busy will stall, and so would any that replaced it. */
   private static final double STRAINED_SHARE = 0.85;
 
+  /** So many go to both followers at once after two late commits in a row. */
+  private static final int HURRIED_ENTRIES = 32;
+
   private final Parts parts;
   private final DiskLog log;
   private final int term;
@@ -59,7 +62,7 @@ final class Leading {
     openingIndex = log.last();
     hurriedIndex = openingIndex;
     heartbeat = new Alarm(parts.scope(), this::tick);
-    late = new Alarm(parts.scope(), this::hurry);
+    late = new Alarm(parts.scope(), this::commitIsLate);
     for (int peer : parts.scope().peers()) {
       feeds.put(peer, new EntryFeed(parts, this, peer, openingIndex - 1));
       heartbeat.after(Timing.HEARTBEAT);
@@ -147,9 +150,16 @@ final class Leading {
 
   /** Sends both followers all that there is. */
   void hurry() {
-    hurriedIndex = log.last();
+    hurriedIndex = Math.max(hurriedIndex, log.last());
     sendNews();
     parts.scope().flush();
+  }
+
+  /** Where every commit is late, as between distant nodes, waiting only delays one follower. */
+  private void commitIsLate() {
+    boolean again = parts.core().commitIndex() <= hurriedIndex;
+    hurriedIndex = log.last() + (again ? HURRIED_ENTRIES : 0);
+    hurry();
   }
 
   void end() {
@@ -168,7 +178,7 @@ final class Leading {
     }
     long forBoth = Math.max(hurriedIndex, parts.core().commitIndex());
     for (EntryFeed feed : feeds.values()) {
-      feed.sendEntries(feed.equals(foremost) ? log.last() : forBoth);
+      feed.sendEntries(feed.equals(foremost) ? log.last() : Math.min(log.last(), forBoth));
     }
     if (forBoth < log.last() && foremost != null) {
       late.within(Timing.LATE_COMMIT);
