@@ -341,8 +341,12 @@ export class HttpApi {
 
   /** By address. Other domains' are the host's word. */
   async names(conversation: string): Promise<Record<string, string>> {
-    const path = `conversations/${conversation}/names`;
-    return (await this.json<{ names: Record<string, string> }>(path)).names;
+    return (await this.namesSoFar(conversation)).names;
+  }
+
+  /** Unless they are `complete`, asking again may bring more. */
+  namesSoFar(conversation: string): Promise<{ names: Record<string, string>; complete?: boolean }> {
+    return this.json(`conversations/${conversation}/names`);
   }
 
   /** The addresses and domains whose invitations the account declines. */

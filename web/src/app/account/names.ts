@@ -38,7 +38,7 @@ function remember(id: string, names: Names): void {
   byConversation.value = new Map([...all].slice(-MOST_REMEMBERED)).set(id, names);
 }
 
-/** Shows a conversation's names. Some come late, so it asks again, ever more rarely. */
+/** Shows a conversation's names. While some are late it asks again, ever more rarely. */
 export function useNames(api: HttpApi, id: string, conversation?: Conversation): void {
   useEffect(() => {
     open.value = id;
@@ -48,8 +48,9 @@ export function useNames(api: HttpApi, id: string, conversation?: Conversation):
     ];
     let people = conversation?.document?.participants;
     const throttle = new Throttle(GAP_MS, async () => {
-      const names = await api.names(id).catch(() => undefined);
-      if (names) remember(id, names);
+      const answer = await api.namesSoFar(id).catch(() => undefined);
+      if (answer) remember(id, answer.names);
+      if (answer?.complete) repeatMs = LAST_REPEAT_MS;
       clearTimeout(timer);
       timer = window.setTimeout(() => throttle.request(), repeatMs);
       repeatMs = Math.min(4 * repeatMs, LAST_REPEAT_MS);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Loop;
@@ -33,17 +34,22 @@ public final class Commons {
   private @Nullable Residence residence;
   private volatile Budget smallest = Budget.USUAL;
 
-  /** {@code grains} are by account, and {@code heldGrains} in all. Both are over all shards. */
+  /**
+   * {@code grains} are by account, and {@code heldGrains} in all. Both are over all shards. No
+   * account has more than {@code mostGrains}.
+   */
   private record Use(
       List<Stake> stakes,
       AtomicLong lentBytes,
       AtomicLong heldGrains,
+      AtomicInteger mostGrains,
       ConcurrentHashMultiset<String> grains) {
     Use() {
       this(
           new CopyOnWriteArrayList<>(),
           new AtomicLong(),
           new AtomicLong(),
+          new AtomicInteger(),
           ConcurrentHashMultiset.create());
     }
   }
@@ -173,6 +179,16 @@ public final class Commons {
       return shards() == 1 ? Set.of() : use.grains.elementSet();
     }
 
+    /** False if no account holds more on the node. A crowd asks this, so it seldom looks at all. */
+    boolean mayAnyHoldOver(long bytes) {
+      AtomicInteger most = use.mostGrains;
+      if ((most.get() + 1) * grainBytes > bytes) {
+        most.set(0);
+        use.grains.forEachEntry((_, count) -> most.accumulateAndGet(count, Math::max));
+      }
+      return (most.get() + 1) * grainBytes > bytes;
+    }
+
     /** The most that any account holds in the node's other shards. */
     long mostOfAnAccountElsewhere() {
       return largeAccounts().stream().mapToLong(this::heldElsewhere).max().orElse(0);
@@ -201,7 +217,8 @@ public final class Commons {
       if (!left && Math.max(bytesBefore, bytes) >= grainBytes) {
         int now = Math.toIntExact(bytes / grainBytes);
         int before = grains.setCount(account, now);
-        use.grains.add(account, Math.max(0, now - before));
+        int more = Math.max(0, now - before);
+        use.mostGrains.accumulateAndGet(use.grains.add(account, more) + more, Math::max);
         use.grains.remove(account, Math.max(0, before - now));
       }
     }

@@ -115,7 +115,8 @@ public final class Pool {
       mostOfAnOwner = greatest == null ? 0 : greatest.bytes;
     }
     return mostOfAnOwner > most
-        || stake.largeAccounts().stream().anyMatch(name -> onNode(name) > most);
+        || (stake.mayAnyHoldOver(most)
+            && stake.largeAccounts().stream().anyMatch(name -> onNode(name) > most));
   }
 
   /** Whether the whole is within its size, with one more claim. */

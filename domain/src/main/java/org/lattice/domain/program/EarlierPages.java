@@ -10,9 +10,8 @@ import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.LedgerProto.GivenPage;
 import org.lattice.domain.service.Services;
-import org.lattice.domain.shard.ShardMap;
 
-/** Gets a walk's {@link GivenPages} from the root's other copies, as a restarted node must. */
+/** Gets a walk's {@link GivenPages} from whichever copies made or kept them. */
 final class EarlierPages {
   private static final int FIRST_FORMAT = 5;
   private static final long PATIENCE_NANOS = 500 * MILLI;
@@ -42,8 +41,7 @@ final class EarlierPages {
     GivenPage question = GivenPage.newBuilder().setId(lacking).build();
     return CompletableFuture.anyOf(
             services.gathering().shards().stream()
-                .filter(shard -> shard.number() == ShardMap.ROOT)
-                .flatMap(root -> root.addresses().stream())
+                .flatMap(shard -> shard.addresses().stream())
                 .map(
                     copy ->
                         services

@@ -42,6 +42,9 @@ public final class Freshness {
 
   /** Asks about the copies, and notes those that are live after a short wait. */
   CompletableFuture<Void> confirm(List<String> conversations) {
+    if (conversations.isEmpty()) {
+      return completedFuture(null);
+    }
     return services
         .copies()
         .confirm(conversations, address)

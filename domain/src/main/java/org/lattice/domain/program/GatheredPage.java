@@ -79,7 +79,8 @@ final class GatheredPage {
       places.getNextList().forEach(point -> next.put(InboxMessages.decode(point), shard));
     }
     if (next.size() <= maker.room()) {
-      return ask(shards, null);
+      // A shard with no place at all has none that could have moved past the walk.
+      return ask(maker.isAtTop() ? next.values().stream().distinct().toList() : shards, null);
     }
     Point last = next.keySet().stream().skip(maker.room() - 1).findFirst().orElseThrow();
     return ask(next.headMap(last, true).values().stream().distinct().toList(), last);

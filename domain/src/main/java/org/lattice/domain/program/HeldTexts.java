@@ -51,7 +51,12 @@ public final class HeldTexts {
 
   /** {@code after} is the {@code next} of the page before, or empty. */
   public CompletableFuture<Page> list(String after) {
-    return UnsavedTexts.list(domain, question(after))
+    return list(after, TextRoom.UNCOUNTED);
+  }
+
+  public CompletableFuture<Page> list(String after, TextRoom room) {
+    var _ = parse(after);
+    return UnsavedTexts.list(domain, question(after), room)
         .thenApply(
             page -> {
               List<Text> texts = page.getTextsList().stream().map(HeldTexts::text).toList();
@@ -59,9 +64,10 @@ public final class HeldTexts {
             });
   }
 
-  /** Whether the account has so little that listing it takes hardly any memory. */
-  public CompletableFuture<Boolean> isLittle() {
-    return UnsavedTexts.areLittle(domain, question(""));
+  private static TextId parse(String after) {
+    return after.isEmpty()
+        ? START
+        : TextId.parse(after, "after must be the next of an earlier page");
   }
 
   private TextsQuestion question(String after) {
@@ -69,19 +75,21 @@ public final class HeldTexts {
   }
 
   static CompletableFuture<Texts> here(Services services, String address, String after) {
-    TextId from =
-        after.isEmpty() ? START : TextId.parse(after, "after must be the next of an earlier page");
+    TextId from = parse(after);
     return services
         .calls()
         .read(() -> heldAfter(services.ledger(), address, from))
         .thenCompose(held -> gather(services, address, held));
   }
 
-  static boolean isLittle(Ledger ledger, String address) {
+  static Texts size(Ledger ledger, String address) {
     Stride stride = Stride.ofListing();
-    return Iterables.all(
-        Iterables.concat(Iterables.transform(runsAfter(ledger, address, START), Run::deltas)),
-        delta -> stride.goesOnAfter(delta.bytes().size()));
+    List<Run> runs = runsAfter(ledger, address, START);
+    boolean little =
+        Iterables.all(
+            Iterables.concat(Iterables.transform(runs, Run::deltas)),
+            delta -> stride.goesOnAfter(delta.bytes().size()));
+    return Texts.newBuilder().setNone(runs.isEmpty()).setMore(!little).build();
   }
 
   /** A copy, since the outboxes change between the steps. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
@@ -19,6 +20,7 @@ import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
+import org.lattice.domain.shard.ShardKey;
 import org.lattice.platform.Senders;
 
 /** Whether anyone is behind an address. */
@@ -64,18 +66,29 @@ public final class People {
       DomainAccess domain, Reads reads, String conversation) {
     return domain.call(
         services ->
-            links(services)
-                .thenCompose(
-                    links -> reads.document(conversation, read -> roster(services, read, links))));
+            reads.start(
+                conversation,
+                document -> {
+                  Roster stated = roster(services, document);
+                  Set<String> unheard = new HashSet<>();
+                  stated.participants().forEach(one -> unheard.add(Names.domainOf(one.address())));
+                  unheard.removeAll(document.authorDomains());
+                  unheard.remove(services.ledger().domain());
+                  return links(services, unheard)
+                      .thenApply(links -> withSilent(stated, unheard, links));
+                }));
   }
 
   /** Each home knows only of its own peers. */
-  private static CompletableFuture<List<Health>> links(Services services) {
+  private static CompletableFuture<List<Health>> links(Services services, Set<String> peers) {
+    long[] keys = peers.stream().mapToLong(ShardKey::ofPeer).toArray();
     Gathering gathering = services.gathering();
     return services.ledger().keys().peers().equals(Senders.ALL)
         ? CompletableFuture.completedFuture(List.of(services.leadership().health()))
         : gathering.askEach(
-            gathering.shards().stream().filter(shard -> shard.keys().hasFollowed()).toList(),
+            gathering.shards().stream()
+                .filter(shard -> LongStream.of(keys).anyMatch(shard.keys()::contains))
+                .toList(),
             Questions.LINKS,
             _ -> Nothing.getDefaultInstance());
   }
@@ -107,23 +120,34 @@ public final class People {
     return absent;
   }
 
-  private static Roster roster(Services services, Conversation document, List<Health> links) {
-    Set<String> silent = new HashSet<>();
-    links.forEach(home -> silent.addAll(home.getUnreachableList()));
-    silent.removeAll(document.authorDomains());
+  private static Roster roster(Services services, Conversation document) {
     Map<String, Standing> absent =
         absent(services.ledger(), document.id(), document.participants(), document.absent());
     return new Roster(
         document.version(),
         document.isOrphaned(),
         document.participants().entrySet().stream()
-            .map(one -> person(one.getKey(), one.getValue(), absent.get(one.getKey()), silent))
+            .map(one -> person(one.getKey(), one.getValue(), absent.get(one.getKey())))
             .toList());
   }
 
-  private static Person person(
-      String address, Role role, @Nullable Standing stated, Set<String> silent) {
-    Status unstated = silent.contains(Names.domainOf(address)) ? Status.UNREACHABLE : null;
-    return new Person(address, role, stated != null ? Status.of(stated) : unstated);
+  private static Person person(String address, Role role, @Nullable Standing stated) {
+    return new Person(address, role, stated == null ? null : Status.of(stated));
+  }
+
+  private static Roster withSilent(Roster stated, Set<String> unheard, List<Health> links) {
+    Set<String> silent = new HashSet<>();
+    links.forEach(home -> silent.addAll(home.getUnreachableList()));
+    silent.retainAll(unheard);
+    return new Roster(
+        stated.version(),
+        stated.orphaned(),
+        stated.participants().stream()
+            .map(
+                one ->
+                    one.status() == null && silent.contains(Names.domainOf(one.address()))
+                        ? new Person(one.address(), one.role(), Status.UNREACHABLE)
+                        : one)
+            .toList());
   }
 }

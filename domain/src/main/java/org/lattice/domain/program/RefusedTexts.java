@@ -44,16 +44,15 @@ public final class RefusedTexts {
   }
 
   public CompletableFuture<Page> list() {
-    return UnsavedTexts.list(domain, question())
+    return list(TextRoom.UNCOUNTED);
+  }
+
+  public CompletableFuture<Page> list(TextRoom room) {
+    return UnsavedTexts.list(domain, question(), room)
         .thenApply(
             page ->
                 new Page(
                     page.getTextsList().stream().map(RefusedTexts::text).toList(), page.getMore()));
-  }
-
-  /** Whether the account has so little that listing it takes hardly any memory. */
-  public CompletableFuture<Boolean> isLittle() {
-    return UnsavedTexts.areLittle(domain, question());
   }
 
   /** The conversation that an id names, unless it is malformed. */
@@ -81,11 +80,18 @@ public final class RefusedTexts {
             });
   }
 
-  static boolean isLittle(Store store, String address) {
+  static Texts size(Store store, String address) {
     Stride stride = Stride.ofListing();
     byte[] prefix = Keys.KEPT.of(address);
-    store.scan(prefix, Keys.end(prefix), (_, row) -> stride.goesOnAfter(row.length));
-    return !stride.isOver();
+    Texts.Builder size = Texts.newBuilder().setNone(true);
+    store.scan(
+        prefix,
+        Keys.end(prefix),
+        (_, row) -> {
+          size.setNone(false);
+          return stride.goesOnAfter(row.length);
+        });
+    return size.setMore(stride.isOver()).build();
   }
 
   /** Discarding what is not there changes nothing. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.gather.Questions;
@@ -13,7 +14,6 @@ import org.lattice.domain.proto.GatherProto.TextsQuestion;
 import org.lattice.domain.proto.GatherProto.UnsavedText;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
-import org.lattice.domain.shard.ShardMap;
 
 /** Joins the shards' pages of held or refused text into one, which is no larger than theirs. */
 final class UnsavedTexts {
@@ -22,49 +22,64 @@ final class UnsavedTexts {
   /** Something after this has been left out, so all after it must be. */
   private @Nullable TextId last;
 
-  /** The shards are asked in turn, since each page may be large. */
-  static CompletableFuture<Texts> list(DomainAccess domain, TextsQuestion question) {
+  /**
+   * All shards are asked how much they have, which is nearly always nothing. The others are then
+   * asked in turn, since each page may be large.
+   */
+  static CompletableFuture<Texts> list(DomainAccess domain, TextsQuestion question, TextRoom room) {
+    TextsQuestion size = question.toBuilder().setOnlySize(true).build();
     return domain.call(
         services -> {
-          Gathering gathering = services.gathering();
-          if (gathering.isAlone()) {
-            return here(services, question);
-          }
-          UnsavedTexts page = new UnsavedTexts();
-          CompletableFuture<Void> asked = completedFuture(null);
-          for (ShardMap.Shard shard : gathering.shards()) {
-            asked =
-                asked
-                    .thenCompose(_ -> gathering.ask(shard, Questions.TEXTS, question))
-                    .thenAccept(page::add);
-          }
-          return asked.thenApply(_ -> page.joined());
+          List<Function<TextsQuestion, CompletableFuture<Texts>>> sources =
+              sources(services, question.getHeld());
+          List<CompletableFuture<Texts>> sizes =
+              sources.stream().map(one -> one.apply(size)).toList();
+          return CompletableFuture.allOf(sizes.toArray(CompletableFuture<?>[]::new))
+              .thenCompose(
+                  _ -> {
+                    if (sizes.stream().allMatch(one -> one.join().getNone())) {
+                      return completedFuture(Texts.getDefaultInstance());
+                    }
+                    UnsavedTexts page = new UnsavedTexts();
+                    CompletableFuture<Void> asked =
+                        room.take(sizes.stream().noneMatch(one -> one.join().getMore()));
+                    for (int i = 0; i < sources.size(); i++) {
+                      var source = sources.get(i);
+                      if (!sizes.get(i).join().getNone()) {
+                        asked =
+                            asked.thenCompose(_ -> source.apply(question)).thenAccept(page::add);
+                      }
+                    }
+                    return asked.thenApply(_ -> page.joined());
+                  });
         });
   }
 
-  /** Whether listing them takes each shard one step, and hardly any memory. */
-  static CompletableFuture<Boolean> areLittle(DomainAccess domain, TextsQuestion about) {
-    TextsQuestion question = about.toBuilder().setOnlySize(true).build();
-    return domain
-        .call(
-            services -> {
-              Gathering gathering = services.gathering();
-              return gathering.isAlone()
-                  ? here(services, question).thenApply(List::of)
-                  : gathering.askEach(gathering.shards(), Questions.TEXTS, _ -> question);
-            })
-        .thenApply(answers -> answers.stream().noneMatch(Texts::getMore));
+  /** Only what goes to another host is held. */
+  private static List<Function<TextsQuestion, CompletableFuture<Texts>>> sources(
+      Services services, boolean held) {
+    Gathering gathering = services.gathering();
+    if (gathering.isAlone()) {
+      return List.of(question -> here(services, question));
+    }
+    return gathering.shards().stream()
+        .filter(shard -> !held || shard.keys().hasFollowed())
+        .<Function<TextsQuestion, CompletableFuture<Texts>>>map(
+            shard -> question -> gathering.ask(shard, Questions.TEXTS, question))
+        .toList();
   }
 
   /** This shard's part. */
   static CompletableFuture<Texts> here(Services services, TextsQuestion question) {
     String address = question.getAddress();
     if (question.getOnlySize()) {
-      boolean little =
-          question.getHeld()
-              ? HeldTexts.isLittle(services.ledger(), address)
-              : RefusedTexts.isLittle(services.ledger().store(), address);
-      return completedFuture(Texts.newBuilder().setMore(!little).build());
+      return services
+          .calls()
+          .read(
+              () ->
+                  question.getHeld()
+                      ? HeldTexts.size(services.ledger(), address)
+                      : RefusedTexts.size(services.ledger().store(), address));
     }
     return question.getHeld()
         ? HeldTexts.here(services, address, question.getAfter())

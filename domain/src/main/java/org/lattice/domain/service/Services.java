@@ -128,6 +128,8 @@ public final class Services {
             settings,
             rewinds);
     copies = new Copies(scope, ledger, leadership, calls, () -> environment.log().status().era());
+    // Sign-ins and opens have a queue of their own, so that no crowd of calls comes before them.
+    BackgroundWork opens = BackgroundWork.awaited(scope);
     SessionParts parts =
         new SessionParts(
             scope,
@@ -135,7 +137,7 @@ public final class Services {
             environment.log(),
             leadership,
             copies,
-            background,
+            opens,
             BackgroundWork.prompt(scope));
     views = new Views(parts, settings.budget(), new Strangers(scope, ledger, sharedInvitations));
     places = new Places(settings, scope, ledger, calls, environment.index());

@@ -1,5 +1,6 @@
 package org.lattice.domain.inbox;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -120,6 +121,12 @@ final class Listing {
         .read(() -> true)
         .thenCompose(
             _ -> {
+              if (parts.places().hasNone(address, parent)) {
+                walk.begin(ledger.appliedIndex());
+                walk.confine(List.of());
+                var _ = walk.peek();
+                return completedFuture(page());
+              }
               CompletableFuture<Portion> result = parts.calls().start();
               Runnable begin =
                   () -> {
@@ -158,7 +165,9 @@ final class Listing {
         .thenCompose(
             _ -> {
               walk.begin(ledger.appliedIndex());
-              return walk.prospect();
+              return parts.places().hasNone(address, parent)
+                  ? completedFuture(new Portion.Prospect(List.of(), walk.sinceIndex(), false))
+                  : walk.prospect();
             });
   }
 

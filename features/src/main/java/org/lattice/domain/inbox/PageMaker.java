@@ -78,6 +78,11 @@ public final class PageMaker {
     return lastPage;
   }
 
+  /** Whether the walk has yet to meet anything. */
+  public boolean isAtTop() {
+    return after.equals(Point.TOP);
+  }
+
   /** How many more the page has room for. */
   public int room() {
     return over ? 0 : limit - found.size();

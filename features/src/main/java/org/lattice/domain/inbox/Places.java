@@ -78,6 +78,20 @@ public final class Places {
     return count[0] < MOST_COUNTED ? count[0] : RowScan.PLACES;
   }
 
+  /**
+   * Whether the account, or the parent if there is one, is sure to have no place here. That is so
+   * in most shards. A store that may keep the loop waiting is not asked.
+   */
+  boolean hasNone(String address, @Nullable String parent) {
+    if (ledger.readAhead().isOn()) {
+      return false;
+    }
+    byte[] prefix = RowScan.prefix(address, parent);
+    boolean[] none = {true};
+    ledger.store().scan(prefix, Keys.end(prefix), (_, _) -> none[0] = false);
+    return none[0];
+  }
+
   /** It shows every change that has been applied. The caller must have passed the log's barrier. */
   CompletableFuture<Found.Batch> find(Sought sought) {
     openedIndex = Math.min(openedIndex, ledger.appliedIndex());

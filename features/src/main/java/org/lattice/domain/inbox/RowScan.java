@@ -37,11 +37,15 @@ final class RowScan {
         sought.words().isEmpty() ? sought.from(sought.after(), PLACES) : sought.unindexed();
     this.recent = Maps.uniqueIndex(recent, Place::conversation);
     this.sieve = sieve;
-    this.prefix =
-        sought.parent() == null ? Keys.INBOX.of(sought.address()) : Keys.REPLY.of(sought.parent());
+    this.prefix = prefix(sought.address(), sought.parent());
     this.best = new TreeSet<>(sought.order());
     this.nextKey = prefix;
     this.asked = sought;
+  }
+
+  /** Of the rows that name all the conversations which may be listed. */
+  static byte[] prefix(String address, @Nullable String parent) {
+    return parent == null ? Keys.INBOX.of(address) : Keys.REPLY.of(parent);
   }
 
   /** Empty until it has read all. */

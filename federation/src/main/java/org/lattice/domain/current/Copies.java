@@ -220,6 +220,9 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   public CompletableFuture<Void> catchUpInbox(String address, List<String> latest) {
     Stream<String> suspects = Stream.concat(busy.of(address), latest.stream()).distinct();
     List<String> followed = followed(suspects.limit(MOST_BUSY).toList(), address);
+    if (followed.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
     CompletableFuture<Void> shared = inboxWaits.get(followed);
     if (shared != null) {
       return shared;

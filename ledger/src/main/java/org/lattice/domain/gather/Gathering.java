@@ -5,7 +5,9 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.MessageLite;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,12 +40,20 @@ import org.lattice.platform.Loop;
 public final class Gathering {
   private static final long LONGEST_SILENCE_NANOS = 10 * SECOND;
 
+  /** Well before the asker tries another copy. */
+  private static final long ACKNOWLEDGE_NANOS = SECOND / 10;
+
   private final Loop loop;
   private final Ledger ledger;
   private final PendingCalls pending;
   private final ShardCalls shards;
   private final Neighbours neighbours;
   private final Set<Long> underWay = new HashSet<>();
+
+  /** By question, how to say that this copy is at work. Most are answered before that is due. */
+  private final Map<Long, Runnable> unacknowledged = new LinkedHashMap<>();
+
+  private final Alarm acknowledge;
 
   public Gathering(
       Loop loop, Ledger ledger, PendingCalls pending, ShardCalls shards, Neighbours neighbours) {
@@ -52,6 +62,7 @@ public final class Gathering {
     this.pending = pending;
     this.shards = shards;
     this.neighbours = neighbours;
+    this.acknowledge = new Alarm(loop, this::acknowledge);
   }
 
   /** Whether this shard has every conversation, so that there is nobody to ask. */
@@ -124,10 +135,12 @@ public final class Gathering {
   private <A extends MessageLite> void answer(
       Asked asked, Supplier<CompletableFuture<A>> work, Consumer<Told> answers) {
     Told.Builder told = Told.newBuilder().setAddress(neighbours.address());
-    answers.accept(told.build());
     if (!underWay.add(asked.getId())) {
+      answers.accept(told.build());
       return;
     }
+    unacknowledged.put(asked.getId(), () -> answers.accept(told.build()));
+    acknowledge.within(ACKNOWLEDGE_NANOS);
     var _ =
         completedFuture(asked)
             .thenCompose(
@@ -141,12 +154,19 @@ public final class Gathering {
             .whenComplete(
                 (answer, failure) -> {
                   underWay.remove(asked.getId());
+                  unacknowledged.remove(asked.getId());
                   answers.accept(
                       (failure == null
                               ? told.setAnswer(answer.toByteString())
                               : failed(told, failure))
                           .build());
                 });
+  }
+
+  private void acknowledge() {
+    List<Runnable> due = List.copyOf(unacknowledged.values());
+    unacknowledged.clear();
+    due.forEach(Runnable::run);
   }
 
   private static Told.Builder failed(Told.Builder told, Throwable failure) {
@@ -168,16 +188,22 @@ public final class Gathering {
     private final IntSupplier nextCopy;
     private final Alarm silence;
     private int working = NodeCalls.NOBODY;
+    private long heardNanos = loop.nanos();
+    private boolean asked;
 
     Question(int shard) {
       this.shard = shard;
       this.nextCopy = shards.anyCopyOf(shard);
       this.silence = new Alarm(loop, () -> fail("shard " + shard + " does not answer"));
-      silence.after(LONGEST_SILENCE_NANOS);
       var _ = result.whenComplete((_, _) -> silence.cancel());
     }
 
+    /** Most questions are answered at the first try, and so need no alarm. */
     int whom() {
+      if (asked) {
+        silence.after(Math.max(0, heardNanos + LONGEST_SILENCE_NANOS - loop.nanos()));
+      }
+      asked = true;
       int copy = working == NodeCalls.NOBODY ? nextCopy.getAsInt() : working;
       working = NodeCalls.NOBODY;
       return copy;
@@ -187,7 +213,8 @@ public final class Gathering {
       switch (told.getOutcomeCase()) {
         case OUTCOME_NOT_SET -> {
           working = told.getAddress();
-          silence.after(LONGEST_SILENCE_NANOS);
+          heardNanos = loop.nanos();
+          silence.clear();
         }
         case ANSWER -> result.complete(told);
         case UNAVAILABLE -> fail(told.getUnavailable());

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -26,6 +27,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.network.NettyLoop;
@@ -52,6 +54,7 @@ public final class HttpCalls implements Calls {
   private @Nullable Link link;
   private boolean underWay;
   private boolean closed;
+  private @Nullable Runnable whenAnswered;
 
   /** Whose calls they are. {@code node} is the one that its socket uses. */
   public record Account(String token, Supplier<URI> node, @Nullable SslContext tls) {}
@@ -62,7 +65,12 @@ public final class HttpCalls implements Calls {
     void ended(String path, int status, long nanos);
   }
 
-  private record Call(HttpMethod method, String path, String body, long sinceNanos) {}
+  private record Call(
+      HttpMethod method,
+      String path,
+      String body,
+      long sinceNanos,
+      @Nullable Consumer<String> answer) {}
 
   public HttpCalls(NettyLoop loop, Account account, Outcomes outcomes) {
     this.loop = loop;
@@ -73,16 +81,25 @@ public final class HttpCalls implements Calls {
   }
 
   @Override
-  public void get(String path) {
+  public void get(String path, @Nullable Consumer<String> answer) {
     // The page too joins the repeats of a call that has to wait.
     if (waiting.stream().skip(1).noneMatch(call -> call.path().equals(path))) {
-      add(new Call(HttpMethod.GET, path, "", loop.nanos()));
+      add(new Call(HttpMethod.GET, path, "", loop.nanos(), answer));
     }
   }
 
   @Override
   public void put(String path, String json) {
-    add(new Call(HttpMethod.PUT, path, json, loop.nanos()));
+    add(new Call(HttpMethod.PUT, path, json, loop.nanos(), null));
+  }
+
+  @Override
+  public void whenAnswered(Runnable task) {
+    if (waiting.isEmpty()) {
+      task.run();
+    } else {
+      whenAnswered = task;
+    }
   }
 
   @Override
@@ -100,7 +117,7 @@ public final class HttpCalls implements Calls {
 
   private void ring() {
     if (underWay) {
-      ended(0);
+      ended(0, "");
     } else {
       send();
     }
@@ -119,7 +136,7 @@ public final class HttpCalls implements Calls {
     }
   }
 
-  private void ended(int status) {
+  private void ended(int status, String body) {
     Call call = waiting.element();
     underWay = false;
     outcomes.ended(call.path(), status, loop.nanos() - call.sinceNanos());
@@ -134,6 +151,14 @@ public final class HttpCalls implements Calls {
     waiting.remove();
     if (!waiting.isEmpty()) {
       send();
+    }
+    if (call.answer() != null) {
+      call.answer().accept(body);
+    }
+    Runnable task = whenAnswered;
+    if (task != null && waiting.isEmpty()) {
+      whenAnswered = null;
+      task.run();
     }
   }
 
@@ -150,6 +175,7 @@ public final class HttpCalls implements Calls {
     final URI node;
     @Nullable Channel channel;
     private int status;
+    private String answer = "";
     private boolean lasts;
 
     Link(URI node) {
@@ -200,9 +226,13 @@ public final class HttpCalls implements Calls {
       if (part instanceof HttpResponse head) {
         status = head.status().code();
         lasts = HttpUtil.isKeepAlive(head);
+        answer = "";
+      }
+      if (part instanceof HttpContent piece && underWay && waiting.element().answer() != null) {
+        answer += piece.content().toString(UTF_8);
       }
       if (part instanceof LastHttpContent) {
-        ifInUse(lasts ? () -> ended(status) : () -> end(status));
+        ifInUse(lasts ? () -> ended(status, answer) : () -> end(status));
       }
     }
 
@@ -223,7 +253,7 @@ public final class HttpCalls implements Calls {
     private void end(int with) {
       hangUp();
       if (underWay) {
-        ended(with);
+        ended(with, answer);
       }
     }
 

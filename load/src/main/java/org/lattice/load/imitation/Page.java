@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
@@ -32,6 +33,7 @@ public final class Page implements ClientListener {
   private final Alarm catchUp;
   private final Alarm heldCheck;
   private boolean loaded;
+  private @Nullable Runnable whenLoaded;
 
   /** The client must not have connected yet, and must pass on what its listener hears. */
   public Page(Loop loop, Client client, Calls calls) {
@@ -47,6 +49,15 @@ public final class Page implements ClientListener {
   public void show(OpenConversation conversation) {
     conversation.showCursor(0, 0, 0);
     visits.computeIfAbsent(conversation.id(), _ -> new Visit(loop, calls, conversation));
+  }
+
+  /** Runs the task once the calls with which the page loads have been answered. */
+  public void whenLoaded(Runnable task) {
+    if (loaded) {
+      calls.whenAnswered(task);
+    } else {
+      whenLoaded = task;
+    }
   }
 
   public void close() {
@@ -111,5 +122,9 @@ public final class Page implements ClientListener {
     calls.get("conversations?limit=40");
     calls.get("held");
     calls.get("refused");
+    if (whenLoaded != null) {
+      calls.whenAnswered(whenLoaded);
+      whenLoaded = null;
+    }
   }
 }

@@ -93,7 +93,14 @@ final class Visit {
   }
 
   private void loadNames() {
-    calls.get(path("names"));
+    calls.get(path("names"), this::named);
+  }
+
+  private void named(String answer) {
+    if (answer.contains("\"complete\":true")) {
+      namesGapNanos = LONGEST_NAMES_GAP.toNanos();
+    }
+    namesRepeat.clear();
     namesRepeat.roughlyWithin(namesGapNanos);
     namesGapNanos = Math.min(4 * namesGapNanos, LONGEST_NAMES_GAP.toNanos());
   }

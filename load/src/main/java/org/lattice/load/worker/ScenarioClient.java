@@ -21,7 +21,7 @@ final class ScenarioClient {
   final List<View> views = new ArrayList<>(2);
 
   private TypingCursor.@Nullable Author author;
-  private Runnable whenOpen = () -> {};
+  private @Nullable Runnable whenOpen;
 
   /** Null unless the run is like browsers. */
   @Nullable Page page;
@@ -37,7 +37,7 @@ final class ScenarioClient {
         new Session(thread, plan.domain(), plan.account(), group.name() + "/" + plan.number());
   }
 
-  /** Runs {@code whenOpen} once all its conversations are readable. */
+  /** Runs {@code whenOpen} once all its conversations are readable, and its page has loaded. */
   void connect(long sinceMicros, Runnable whenOpen) {
     this.whenOpen = whenOpen;
     for (int index : plan.conversations().toArray()) {
@@ -50,9 +50,24 @@ final class ScenarioClient {
   }
 
   void opened() {
-    if (views.stream().allMatch(View::isOpened)) {
-      whenOpen.run();
+    Runnable task = whenOpen;
+    if (task == null || !views.stream().allMatch(View::isOpened)) {
+      return;
     }
+    whenOpen = null;
+    if (page == null) {
+      task.run();
+    } else {
+      page.whenLoaded(task);
+    }
+  }
+
+  /** What it still waits for, while it connects. */
+  String awaited() {
+    if (!session.isConnected()) {
+      return "a welcome in domain " + plan.domain();
+    }
+    return (whenOpen == null ? "answers to calls" : "documents") + " from " + session.node();
   }
 
   void startTyping() {

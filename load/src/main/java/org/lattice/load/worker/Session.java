@@ -50,6 +50,7 @@ final class Session implements ClientListener {
   private Runnable whenConnected = () -> {};
   private ClientListener page = ClientListener.NONE;
   private URI node;
+  private boolean connected;
 
   /** {@code name} is what the recording calls it. */
   Session(ClientThread thread, int domain, int account, String name) {
@@ -67,6 +68,14 @@ final class Session implements ClientListener {
 
   Client client() {
     return client;
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  URI node() {
+    return node;
   }
 
   /** Before it connects. From then on it also sends what the web app does. */
@@ -135,6 +144,7 @@ final class Session implements ClientListener {
   @Override
   public void connected(URI node) {
     this.node = node;
+    connected = true;
     page.connected(node);
     Runnable first = whenConnected;
     whenConnected = () -> {};
@@ -146,6 +156,7 @@ final class Session implements ClientListener {
 
   @Override
   public void disconnected(String reason) {
+    connected = false;
     thread.context.problems().disconnected(reason);
     if (recorder != null) {
       recorder.disconnected(reason);

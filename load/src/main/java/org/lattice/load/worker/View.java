@@ -113,12 +113,12 @@ final class View implements ConversationListener {
       if (thread.context.plan().isMeasured(client.plan)) {
         opens().record(thread.micros() - sinceMicros);
       }
-      client.opened();
     }
     typingCursor = null;
     if (client.page != null) {
       client.page.show(conversation);
     }
+    client.opened();
     while (!waiting.isEmpty()) {
       Waiting next = waiting.remove();
       act(next.action(), next.scheduledMicros());

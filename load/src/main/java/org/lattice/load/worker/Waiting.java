@@ -2,6 +2,7 @@ package org.lattice.load.worker;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.lattice.load.support.BenchException;
 
 /** Waits for work that has no deadline, but must keep moving. */
@@ -16,6 +17,13 @@ final class Waiting {
   /** Fails if the count stands still for long, or on a fatal problem. */
   static void untilNone(String what, LongSupplier count, Problems problems)
       throws InterruptedException {
+    untilNone(what, count, problems, STALL, () -> "");
+  }
+
+  /** The {@code details} follow the count, in the log and in a failure. */
+  static void untilNone(
+      String what, LongSupplier count, Problems problems, Duration stall, Supplier<String> details)
+      throws InterruptedException {
     long movedAt = System.nanoTime();
     long loggedAt = movedAt;
     long last = -1;
@@ -25,14 +33,14 @@ final class Waiting {
       if (left != last) {
         last = left;
         movedAt = now;
-      } else if (now - movedAt > STALL.toNanos()) {
+      } else if (now - movedAt > stall.toNanos()) {
         throw new BenchException(
-            "no progress for %d s, with %d %s; disconnects so far: %s"
-                .formatted(STALL.toSeconds(), left, what, problems.disconnects()));
+            "no progress for %d s, with %d %s%s; disconnects so far: %s"
+                .formatted(stall.toSeconds(), left, what, details.get(), problems.disconnects()));
       }
       if (now - loggedAt > LOG_EVERY.toNanos()) {
         loggedAt = now;
-        WorkerMain.log(left + " " + what);
+        WorkerMain.log(left + " " + what + details.get());
       }
       Thread.sleep(POLL);
     }

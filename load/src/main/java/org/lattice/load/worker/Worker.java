@@ -10,12 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.load.audit.Audit;
@@ -42,8 +40,6 @@ import org.lattice.platform.local.TraceFile;
 
 /** A worker's part in the script. */
 final class Worker implements Part {
-  private static final int CONNECTING_PER_THREAD = 16;
-
   private final WorkerContext context;
   private final Scenario scenario;
   private final Timeline timeline;
@@ -101,7 +97,7 @@ final class Worker implements Part {
                   .mapToObj(set -> new Scenario.Fill(set, scenario.sets().get(set).history()))
                   .toList());
       case CONVERGE -> settling.afterSetUp();
-      case CONNECT -> connect();
+      case CONNECT -> new Connecting(context, threads).run();
       case SPREAD_LEADERS -> Parallel.forEach(reshaped(), this::awaitLeaders);
       case HEAL -> clockError = context.clock().error();
       case FIND_NODES ->
@@ -205,33 +201,6 @@ final class Worker implements Part {
 
   private Sharding sharding(int domain) {
     return new Sharding(Naming.domain(domain), context.federation().nodes(domain));
-  }
-
-  private void connect() throws InterruptedException {
-    var left = new AtomicLong();
-    for (ClientThread thread : threads) {
-      List<ScenarioClient> early =
-          thread.clients.stream().filter(p -> p.group.start() == 0).toList();
-      left.addAndGet(early.size());
-      Iterator<ScenarioClient> queue = early.iterator();
-      for (int i = 0; i < CONNECTING_PER_THREAD; i++) {
-        thread.loop.execute(() -> connectNext(queue, left));
-      }
-    }
-    Waiting.untilNone("clients to connect", left::get, context.problems());
-  }
-
-  private void connectNext(Iterator<ScenarioClient> queue, AtomicLong left) {
-    if (queue.hasNext()) {
-      queue
-          .next()
-          .connect(
-              context.clock().micros(),
-              () -> {
-                left.decrementAndGet();
-                connectNext(queue, left);
-              });
-    }
   }
 
   private long settleDeadlineMicros() {

@@ -12,6 +12,8 @@ import com.google.common.collect.TreeMultiset;
 import java.net.URI;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
@@ -74,9 +76,12 @@ class PageTest implements Calls, ClientListener {
   }
 
   @Override
-  public void get(String path) {
+  public void get(String path, @Nullable Consumer<String> answer) {
     String kind = path.contains("parent=") ? "replies" : path.replaceAll("\\?.*|.*/", "");
     sent.add("GET " + kind);
+    if (answer != null) {
+      answer.accept("{\"names\":{},\"complete\":true}");
+    }
   }
 
   @Override

@@ -43,6 +43,7 @@ final class CallQueue {
   private static final int REQUEST_BYTES = 8 << 10;
   private static final int MOST_READS = 16;
   private static final String LOADING = "you are reading or writing large conversations too fast";
+  private static final String CROWDED = "too many reads wait for this node";
   private static final String READING = "you have " + MOST_READS + " reads under way";
 
   /**
@@ -74,6 +75,7 @@ final class CallQueue {
   private final Pool waiting;
   private final Loads loads;
   private final Tally reading;
+  private final ReadTurns turns;
   private final Lines toBegin = new Lines();
 
   /** Apart from the others, which may be waiting for these to end. */
@@ -89,6 +91,7 @@ final class CallQueue {
     this.waiting = new Pool(loop, commons, budget.waitingCalls(), "waiting calls");
     this.loads = new Loads(loop, commons, "calls");
     this.reading = new Tally(loop, commons, "reads", MOST_READS);
+    this.turns = new ReadTurns(loop);
     this.retry = new Alarm(loop, this::advance);
     this.wake = new Alarm(loop, this::advanceOldest);
   }
@@ -137,7 +140,9 @@ final class CallQueue {
       if (refusal != null) {
         throw HttpException.unavailable(refusal);
       }
-      CompletableFuture<Void> turn = toBegin.join(account, () -> begin(cost));
+      Waiting entry = new Waiting(() -> begin(cost), loop.nanos(), new CompletableFuture<>());
+      CompletableFuture<Void> turn = entry.done();
+      Runnable leave = queue(entry);
       Pool.Claim request =
           waiting.claim(
               account, reason -> turn.completeExceptionally(HttpException.unavailable(reason)));
@@ -152,12 +157,37 @@ final class CallQueue {
                     .thenCompose(call::start)
                     .whenComplete((_, _) -> finish());
               })
-          .whenComplete((_, _) -> request.set(0));
+          .whenComplete(
+              (_, _) -> {
+                request.set(0);
+                leave.run();
+              });
+    }
+
+    /** Returns what to run when the call has ended. */
+    private Runnable queue(Waiting entry) {
+      if (!reads) {
+        toBegin.join(account, entry);
+        return () -> {};
+      }
+      Runnable start =
+          () -> {
+            if (loop.nanos() - entry.sinceNanos() < LONGEST_WAIT_NANOS) {
+              toBegin.join(account, entry);
+            } else {
+              entry.done().completeExceptionally(HttpException.unavailable(CROWDED));
+            }
+          };
+      return turns.take(account, start)::leave;
     }
 
     /** For a call that began without memory. It is complete already if there was room. */
     CompletableFuture<Void> take(Supplier<Cost> cost) {
-      return toAnswer.join(account, () -> finished ? "the call has ended" : claim(cost.get()));
+      Supplier<@Nullable String> attempt =
+          () -> finished ? "the call has ended" : claim(cost.get());
+      Waiting entry = new Waiting(attempt, loop.nanos(), new CompletableFuture<>());
+      toAnswer.join(account, entry);
+      return entry.done();
     }
 
     /** For a call that turns out to need far more than it took. It gets that now, or 503. */
@@ -222,11 +252,9 @@ final class CallQueue {
   private final class Lines {
     private final Map<String, ArrayDeque<Waiting>> lines = new LinkedHashMap<>();
 
-    CompletableFuture<Void> join(String account, Supplier<@Nullable String> attempt) {
-      Waiting entry = new Waiting(attempt, loop.nanos(), new CompletableFuture<>());
+    void join(String account, Waiting entry) {
       lines.computeIfAbsent(account, _ -> new ArrayDeque<>(2)).add(entry);
       advance(account);
-      return entry.done();
     }
 
     boolean has(String account) {

@@ -1,9 +1,12 @@
 package org.lattice.node.api;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.lattice.domain.Shards;
+import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.http.NoCopyException;
 import org.lattice.node.http.Request;
@@ -13,9 +16,16 @@ import org.lattice.node.shards.ShardLoops;
 
 /**
  * Passes each call, whole, to the shard of its conversation. Calls about an account stay with the
- * root, which gathers what they need of the others. See journal/calls-across-shards.md.
+ * root, which gathers what they need of the others. A node without the root gathers lists at a
+ * shard of its own. See journal/calls-across-shards.md.
  */
 final class Dispatch {
+  /** A copy of 0.5.0 would seek a walk's earlier pages only at the root. */
+  private static final int FORMAT_WITH_LISTS_ANYWHERE = 6;
+
+  private static final Set<String> LISTS =
+      Set.of("/v1/conversations", "/v1/unread", "/v1/held", "/v1/refused");
+
   private final ShardLoops loops;
   private final EventStream.Inboxes inboxes;
   private final Call.Server root;
@@ -41,6 +51,11 @@ final class Dispatch {
       // Passed on, every stream of the domain would lie on the root's three nodes.
       return inboxes.admit(request.bearer(), root.loop());
     }
+    if (errand.route().reads()
+        && LISTS.contains(errand.route().path())
+        && loops.shards().copy(ShardMap.ROOT) == null) {
+      return gatherHere(errand);
+    }
     requireCopy(ShardMap.ROOT);
     if (errand.route().creates() && loops.isSplit()) {
       // The name may depend on who calls.
@@ -50,6 +65,26 @@ final class Dispatch {
               account -> create(WriteCalls.created(Call.of(root, errand, account)), errand));
     }
     return UserApi.serve(root, errand);
+  }
+
+  /** Every page asks for these, which would fill the root's three loops. */
+  private CompletableFuture<Response> gatherHere(Errand errand) {
+    List<Shards.Copy> copies = loops.shards().copies();
+    if (copies.isEmpty()) {
+      throw new NoCopyException(ShardMap.ROOT);
+    }
+    int chosen = Math.floorMod(errand.request().bearer().hashCode(), copies.size());
+    return loops.at(
+        copies.get(chosen).shard(),
+        copy -> {
+          Services services = copy.domain().services();
+          if (services == null
+              || !copy.domain().logStatus().serving()
+              || services.ledger().format() < FORMAT_WITH_LISTS_ANYWHERE) {
+            throw new NoCopyException(ShardMap.ROOT);
+          }
+          return UserApi.serve(serverOf(copy), errand);
+        });
   }
 
   private CompletableFuture<Response> create(String id, Errand errand) {

@@ -2,6 +2,7 @@ package org.lattice.node.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.inbox.Attention;
@@ -12,6 +13,7 @@ import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
+import org.lattice.domain.program.TextRoom;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Request;
@@ -95,18 +97,16 @@ final class InboxCalls {
   }
 
   static CompletableFuture<Response> held(Call call) {
-    HeldTexts texts = new HeldTexts(call.domain(), call.address());
-    return takeMemory(call, texts.isLittle())
-        .thenCompose(_ -> texts.list(call.request().query("after", "")))
+    return new HeldTexts(call.domain(), call.address())
+        .list(call.request().query("after", ""), roomOf(call))
         .thenCompose(
-            page -> call.render(() -> Bodies.json(new HeldPage(page.texts(), page.next()))));
+            page -> render(call, page.texts(), () -> new HeldPage(page.texts(), page.next())));
   }
 
   static CompletableFuture<Response> refused(Call call) {
-    RefusedTexts texts = new RefusedTexts(call.domain(), call.address());
-    return takeMemory(call, texts.isLittle())
-        .thenCompose(_ -> texts.list())
-        .thenCompose(page -> call.render(() -> Bodies.json(refused(page))));
+    return new RefusedTexts(call.domain(), call.address())
+        .list(roomOf(call))
+        .thenCompose(page -> render(call, page.texts(), () -> refused(page)));
   }
 
   static CompletableFuture<Response> discard(Call call) {
@@ -115,9 +115,15 @@ final class InboxCalls {
         .thenApply(_ -> Response.empty(204));
   }
 
-  private static CompletableFuture<Void> takeMemory(
-      Call call, CompletableFuture<Boolean> isLittle) {
-    return isLittle.thenCompose(little -> call.ticket().take(() -> Costs.ofTexts(little)));
+  private static TextRoom roomOf(Call call) {
+    return little -> call.ticket().take(() -> Costs.ofTexts(little));
+  }
+
+  private static CompletableFuture<Response> render(
+      Call call, List<?> texts, Supplier<Object> body) {
+    return texts.isEmpty()
+        ? Bodies.json(body.get()).now()
+        : call.render(() -> Bodies.json(body.get()));
   }
 
   /** A search, and a list of private replies, include what is archived unless they say. */

@@ -1,21 +1,17 @@
 package org.lattice.node.api;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Conversation;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.admin.Groups;
 import org.lattice.domain.admin.Provisioning;
-import org.lattice.domain.people.SharedNames;
+import org.lattice.domain.people.ShownNames;
 import org.lattice.domain.program.Completion;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.Response;
@@ -30,8 +26,6 @@ final class NameCalls {
       String address, @Nullable String name, boolean managed, boolean hasPassword) {}
 
   private record NewName(String name) {}
-
-  private record Named(Map<String, String> names) {}
 
   private record Group(String id, String name, List<Completion.Person> members, boolean more) {}
 
@@ -82,27 +76,14 @@ final class NameCalls {
   /** The first read keeps a stranger from having other domains asked. */
   static CompletableFuture<Response> inConversation(Call call) {
     String id = call.conversation();
+    String domain = call.domain().settings().domain();
+    ShownNames.Again again = reader -> call.reads().document(id, reader);
     return call.domain()
         .call(
             services ->
                 call.reads()
-                    .document(id, _ -> true)
-                    .thenCompose(_ -> services.names().foreign(id, false))
-                    .thenCompose(
-                        foreign ->
-                            call.reads()
-                                .document(
-                                    id, document -> named(services.names(), document, foreign))))
+                    .start(id, first -> ShownNames.find(services.names(), domain, first, again)))
         .thenApply(Bodies::json);
-  }
-
-  /** A host is believed only about those who are in the conversation. */
-  private static Named named(
-      SharedNames shared, Conversation document, Map<String, String> foreign) {
-    Set<String> present = document.participants().keySet();
-    Map<String, String> names = new TreeMap<>(Maps.filterKeys(foreign, present::contains));
-    names.putAll(shared.local(document));
-    return new Named(names);
   }
 
   private static Group describe(Call call, String id, String name, List<Groups.Member> members) {

@@ -152,7 +152,8 @@ public record ShardLoops(Shards shards) {
     return seen.whenComplete((_, _) -> timeout.cancel());
   }
 
-  private <T> CompletableFuture<T> at(int shard, Function<Shards.Copy, CompletableFuture<T>> work) {
+  /** Without a copy here, it fails with {@link NoCopyException}. */
+  public <T> CompletableFuture<T> at(int shard, Function<Shards.Copy, CompletableFuture<T>> work) {
     Shards.Copy copy = shards.copy(shard);
     if (copy == null) {
       return failedFuture(new NoCopyException(shard));

@@ -799,9 +799,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [names]
+                required: [names, complete]
                 properties:
                   names: { type: object, additionalProperties: { type: string } }
+                  complete:
+                    type: boolean
+                    description: Whether every other domain has answered for its participants.
         default: { $ref: "#/components/responses/Error" }
 
   /v1/people:
