@@ -80,9 +80,13 @@ enum Columns {
   static final class Reader {
     private final CodedInputStream[] streams = new CodedInputStream[COUNT];
 
-    Reader(CodedInputStream in) throws IOException {
+    /** Fails if the compressed ones state more than {@code mostBytes} between them. */
+    Reader(CodedInputStream in, long mostBytes) throws IOException {
+      long stated = 0;
       for (int i = 0; i < COUNT; i++) {
         int size = in.readUInt32();
+        stated += Integer.toUnsignedLong(size);
+        SegmentParts.check(stated <= mostBytes, "its columns are too large");
         byte[] stored = in.readByteArray();
         streams[i] =
             CodedInputStream.newInstance(

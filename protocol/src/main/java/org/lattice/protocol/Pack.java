@@ -6,11 +6,12 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Consecutive segments of one conversation in about a fifth of the bytes, for the store alone.
- * Every entry and signature comes back exactly, in the same segments. See
+ * Consecutive segments of one conversation in about a fifth of the bytes, for the store and for
+ * {@link WirePack}. Every entry and signature comes back exactly, in the same segments. See
  * journal/packed-history.md.
  *
  * <p>A pack is a zero byte, with which no segment can begin, its {@link Extent}, and its {@link
@@ -36,6 +37,11 @@ public final class Pack {
       return new Extent(after, next.end, bytes + next.bytes);
     }
 
+    /** Whether a pack of it is as quick to read as a full segment. */
+    public boolean isSmall() {
+      return entries() > 0 && entries() <= MOST_ENTRIES && bytes > 0 && bytes <= MOST_BYTES;
+    }
+
     /** Whether one pack of both would be as quick to read as a full segment. */
     public boolean hasRoomFor(Extent next) {
       return next.after == end
@@ -55,6 +61,15 @@ public final class Pack {
 
   /** Null unless reading it has given exactly these segments back. */
   public static @Nullable ByteString of(List<PlainSegment> segments) {
+    return of(segments, UnaryOperator.identity(), Pack::read);
+  }
+
+  interface Reader {
+    List<PlainSegment> read(String conversation, ByteString pack) throws IOException;
+  }
+
+  static @Nullable ByteString of(
+      List<PlainSegment> segments, UnaryOperator<ByteString> finish, Reader reader) {
     Extent extent = segments.stream().map(PlainSegment::extent).reduce(Extent::then).orElseThrow();
     ByteString.Output bytes = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
@@ -65,8 +80,10 @@ public final class Pack {
       out.writeUInt64NoTag(extent.bytes());
       PackWriter.columns(segments).writeTo(out);
       out.flush();
-      ByteString pack = bytes.toByteString();
-      return read(segments.getFirst().parts.conversation(), pack).equals(segments) ? pack : null;
+      ByteString pack = finish.apply(bytes.toByteString());
+      return reader.read(segments.getFirst().parts.conversation(), pack).equals(segments)
+          ? pack
+          : null;
     } catch (IOException | RuntimeException _) {
       return null; // A peer may send anything that parses, and it is stored before it is checked.
     }
@@ -75,11 +92,16 @@ public final class Pack {
   public static List<PlainSegment> read(String conversation, ByteString pack) {
     CodedInputStream in = pack.newCodedInput();
     try {
-      Extent extent = readExtent(in);
-      return PackReader.segments(conversation, extent, new Columns.Reader(in));
+      return read(conversation, readExtent(in), in, Integer.MAX_VALUE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  static List<PlainSegment> read(
+      String conversation, Extent extent, CodedInputStream columns, long mostColumnBytes)
+      throws IOException {
+    return PackReader.segments(conversation, extent, new Columns.Reader(columns, mostColumnBytes));
   }
 
   /** Cheap. */
@@ -91,7 +113,7 @@ public final class Pack {
     }
   }
 
-  private static Extent readExtent(CodedInputStream in) throws IOException {
+  static Extent readExtent(CodedInputStream in) throws IOException {
     in.skipRawBytes(1);
     long after = in.readUInt64();
     return new Extent(after, after + in.readUInt64(), in.readUInt64());

@@ -12,6 +12,7 @@ import static org.lattice.protocol.Columns.REST;
 import static org.lattice.protocol.Columns.SIZES;
 import static org.lattice.protocol.Columns.TEXT;
 import static org.lattice.protocol.Columns.WRITERS;
+import static org.lattice.protocol.SegmentParts.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -27,13 +28,20 @@ import org.lattice.document.proto.DocumentProto.Step;
 import org.lattice.protocol.Predictions.Writer;
 import org.lattice.protocol.SegmentParts.Signed;
 
-/** Undoes {@link PackWriter}, method for method. */
+/**
+ * Undoes {@link PackWriter}, method for method. A few bytes can stand for a large operation any
+ * number of times, so it stops as soon as it has made more than the pack's extent states.
+ */
 final class PackReader {
   private final Columns.Reader in;
   private final Predictions expected;
+  private final long end;
+  private long leftBytes;
   private int lastPlace;
 
-  private PackReader(Columns.Reader in, Predictions expected) {
+  private PackReader(Columns.Reader in, Predictions expected, Pack.Extent extent) {
+    this.end = extent.end();
+    this.leftBytes = extent.bytes();
     this.in = in;
     this.expected = expected;
   }
@@ -41,7 +49,7 @@ final class PackReader {
   static List<PlainSegment> segments(String conversation, Pack.Extent extent, Columns.Reader in)
       throws IOException {
     Predictions expected = new Predictions(extent.after(), in.from(EVIDENCE).readBytes());
-    PackReader reader = new PackReader(in, expected);
+    PackReader reader = new PackReader(in, expected, extent);
     List<PlainSegment> segments = new ArrayList<>();
     while (expected.version() < extent.end()) {
       segments.add(reader.segment(conversation));
@@ -52,12 +60,15 @@ final class PackReader {
   private PlainSegment segment(String conversation) throws IOException {
     long after = expected.version();
     int size = in.from(REST).readUInt32();
+    check(size > 0 && size <= end - after, "it has more entries than it states");
     List<Signed> run = new ArrayList<>(size);
     for (int i = 0; i < size; i++) {
       int flags = in.from(ENTRY_FLAGS).readUInt32();
       ByteString entry = UnsafeByteOperations.unsafeWrap(entry(flags));
       boolean signed = has(flags, Predictions.SIGNED);
       run.add(new Signed(entry, signed ? in.from(EVIDENCE).readBytes() : ByteString.EMPTY));
+      leftBytes -= entry.size() + run.getLast().proof().size();
+      checkRoom(0);
     }
     ByteString body = UnsafeByteOperations.unsafeWrap(SegmentParts.writeRun(run));
     ByteString head = in.from(EVIDENCE).readBytes();
@@ -116,10 +127,18 @@ final class PackReader {
 
   private void ops(int flags, Writer writer, Delta.Builder delta) throws IOException {
     int count = has(flags, Predictions.SEVERAL_OPS) ? in.from(REST).readUInt32() : 1;
+    long bytes = 0;
     for (int i = 0; i < count; i++) {
       int opFlags = in.from(OP_FLAGS).readUInt32();
-      delta.addOps(has(opFlags, Predictions.NO_KEYSTROKE) ? wholeOp() : keystroke(opFlags, writer));
+      Op op = has(opFlags, Predictions.NO_KEYSTROKE) ? wholeOp() : keystroke(opFlags, writer);
+      bytes += op.getSerializedSize();
+      checkRoom(bytes);
+      delta.addOps(op);
     }
+  }
+
+  private void checkRoom(long bytes) throws IOException {
+    check(bytes <= leftBytes, "it has more bytes than it states");
   }
 
   private Op keystroke(int flags, Writer writer) throws IOException {

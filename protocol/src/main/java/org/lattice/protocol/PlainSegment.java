@@ -2,6 +2,7 @@ package org.lattice.protocol;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * A segment that is neither compressed nor decoded: what goes into a {@link Pack}, and comes out.
@@ -23,6 +24,11 @@ public final class PlainSegment {
 
   public Pack.Extent extent() {
     return extent;
+  }
+
+  /** The host's signature. */
+  public @Nullable Proof head() {
+    return SegmentCodec.head(parts);
   }
 
   public Segment decode() {

@@ -59,6 +59,13 @@ public final class Segment {
     return segment;
   }
 
+  /** As {@link #parse} of what it encodes to. */
+  static Segment parse(PlainSegment plain) throws BadHistoryException {
+    Segment segment = SegmentCodec.decode(plain.parts.write());
+    segment.encoded = plain.encode();
+    return segment;
+  }
+
   /** For bytes that this domain has parsed or made before. */
   public static Segment parseAgain(ByteString bytes) {
     Segment segment = SegmentCodec.decodeAgain(bytes);

@@ -28,7 +28,7 @@ final class SegmentCodec {
   private static final int HASH_BYTES = 32;
 
   /** Queues count compressed bytes, so this bounds the memory and work that they stand for. */
-  private static final int MAX_EXPANSION = 32;
+  static final int MAX_EXPANSION = 32;
 
   /** Below this, a run is mostly hashes and signatures, which do not compress. */
   private static final int COMPRESS_FROM_BYTES = 1536;
@@ -130,7 +130,11 @@ final class SegmentCodec {
 
   /** Of bytes that were decoded before. */
   static @Nullable Proof head(ByteString bytes) {
-    return again(() -> Optional.ofNullable(proof(SegmentParts.read(bytes).head()))).orElse(null);
+    return head(again(() -> SegmentParts.read(bytes)));
+  }
+
+  static @Nullable Proof head(SegmentParts parts) {
+    return again(() -> Optional.ofNullable(proof(parts.head()))).orElse(null);
   }
 
   /** Of bytes that were decoded before. */

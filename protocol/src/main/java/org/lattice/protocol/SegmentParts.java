@@ -167,7 +167,7 @@ record SegmentParts(
     return in;
   }
 
-  private static void check(boolean holds, String problem) throws InvalidProtocolBufferException {
+  static void check(boolean holds, String problem) throws InvalidProtocolBufferException {
     if (!holds) {
       throw new InvalidProtocolBufferException(problem);
     }

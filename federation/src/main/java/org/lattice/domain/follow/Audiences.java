@@ -141,7 +141,9 @@ public final class Audiences {
   }
 
   private static boolean speaksOfHistory(PacketOrBuilder packet) {
-    return packet.getSegmentsCount() > 0 || packet.getAnswersCount() > 0;
+    return packet.getSegmentsCount() > 0
+        || packet.getPacksCount() > 0
+        || packet.getAnswersCount() > 0;
   }
 
   private void tell(Link link) {

@@ -10,6 +10,9 @@ import org.lattice.protocol.Segment;
  *
  * <pre>
  * EXPECTING → QUEUED   a hole outlasts the packets before it, or the peer must be asked
+ * EXPECTING → BUNDLED  the host has listed it, and nobody waits
+ * BUNDLED   → QUEUED   bundles bring no more of it, or someone has begun to wait
+ * BUNDLED   → EXPECTING its bundle leaves nothing to ask for
  * QUEUED    → ASKED    the want has been sent
  * ASKED     → QUEUED   the answer leaves more to ask for, or someone has begun to wait
  * ASKED     → EXPECTING the answer leaves nothing to ask for
@@ -65,6 +68,7 @@ final class Fetch {
   enum State {
     /** What is missing is on its way, or waits for signer info. */
     EXPECTING,
+    BUNDLED,
     QUEUED,
     ASKED,
     RESTING,

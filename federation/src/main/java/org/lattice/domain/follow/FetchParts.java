@@ -6,4 +6,8 @@ import org.lattice.domain.schedule.BackgroundWork;
 
 /** What all of a leader's fetchers share, to keep, check and date the history that arrives. */
 public record FetchParts(
-    WaitingHistory waiting, SignerGate signerGate, Timekeeper time, BackgroundWork background) {}
+    WaitingHistory waiting,
+    Bundles.Room bundles,
+    SignerGate signerGate,
+    Timekeeper time,
+    BackgroundWork background) {}

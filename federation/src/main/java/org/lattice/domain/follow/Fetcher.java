@@ -2,12 +2,15 @@ package org.lattice.domain.follow;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.Appender.Outcome;
 import org.lattice.domain.follow.Fetch.Arrival;
@@ -44,6 +47,7 @@ public final class Fetcher {
   private final Owner owner;
   private final Appender appender;
   private final Wants wants;
+  private final Bundles bundles;
   private final SignerWait signerWait;
 
   /** Oldest first. */
@@ -91,6 +95,12 @@ public final class Fetcher {
     this.owner = owner;
     this.appender = appender;
     this.wants = new Wants(term.loop(), Wants.Peer.over(link), this::reached);
+    this.bundles =
+        new Bundles(
+            fetching.bundles(),
+            request -> link.out().addBundleRequests(request),
+            wants,
+            this::reached);
     this.signerWait =
         new SignerWait(term.loop(), fetching.signerGate(), link, this::drain, this::dropNext);
   }
@@ -136,11 +146,13 @@ public final class Fetcher {
   public void disconnected() {
     signerWait.clear();
     appender.disconnected();
+    bundles.disconnected();
     fetches.values().forEach(fetch -> dropBeyond(fetch, -1));
   }
 
   /** Forgets everything. */
   public void close() {
+    bundles.disconnected();
     List.copyOf(fetches.values()).forEach(this::end);
   }
 
@@ -181,6 +193,24 @@ public final class Fetcher {
 
   /** The peer has this version. Unless it is {@code coming}, it must be wanted. */
   public boolean named(Head head, boolean coming) {
+    return named(head, coming, wants::ask);
+  }
+
+  /** One page of the host's listing. */
+  void listed(List<Head> page) {
+    List<Fetch> lacking = new ArrayList<>(page.size());
+    for (Head head : page) {
+      var _ = named(head, false, link.level() >= Levels.SECOND ? lacking::add : wants::ask);
+    }
+    bundles.add(lacking);
+  }
+
+  /** Call it once the packets before this word of the host's have been handled. */
+  void bundleSent(long request) {
+    bundles.sent(request);
+  }
+
+  private boolean named(Head head, boolean coming, Consumer<Fetch> ask) {
     if (!belongs(head.getConversation())) {
       return false;
     }
@@ -190,7 +220,7 @@ public final class Fetcher {
       fetch.target = Math.max(fetch.target, head.getVersion());
       if (!coming) {
         fetch.listed = true;
-        wants.ask(fetch);
+        ask.accept(fetch);
       }
     } else if (!coming && head.getVersion() > copy.version()) {
       Fetch proposed = new Fetch(copy.id(), 0, term.loop().nanos());
@@ -316,7 +346,9 @@ public final class Fetcher {
   private void watchHole(Fetch fetch, long version) {
     link.afterEarlierPackets(
         () -> {
-          if (fetch.state != State.DONE && reached(fetch) < Math.min(version, fetch.target)) {
+          if (fetch.state != State.DONE
+              && fetch.state != State.BUNDLED
+              && reached(fetch) < Math.min(version, fetch.target)) {
             wants.ask(fetch);
           }
         });

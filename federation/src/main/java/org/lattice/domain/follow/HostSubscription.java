@@ -174,8 +174,12 @@ public final class HostSubscription {
     packet.getMembershipsList().forEach(inquiries::heard);
     if (packet.hasListing()) {
       Listing page = packet.getListing();
-      page.getHeadsList().forEach(head -> fetcher.named(head, false));
+      fetcher.listed(page.getHeadsList());
       listed += page.getHeadsCount();
+    }
+    if (packet.getBundlesSentCount() > 0) {
+      List<Long> sent = packet.getBundlesSentList();
+      link.afterEarlierPackets(() -> sent.forEach(fetcher::bundleSent));
     }
     if (packet.hasListing() || packet.getAnswersCount() > 0 || packet.getThrough() > 0) {
       List<Answer> answers = packet.getAnswersList();

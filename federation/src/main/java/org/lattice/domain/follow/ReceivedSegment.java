@@ -25,7 +25,11 @@ public record ReceivedSegment(
   /** With {@code signatures}, it also checks them, which then no node of the domain need do. */
   public static ReceivedSegment parse(ByteString bytes, @Nullable Signatures signatures)
       throws BadHistoryException {
-    Segment segment = Segment.parse(bytes);
+    return of(Segment.parse(bytes), signatures);
+  }
+
+  /** As {@link #parse}, for one that has just been read. */
+  public static ReceivedSegment of(Segment segment, @Nullable Signatures signatures) {
     try {
       var _ = Signatures.claims(segment);
       if (signatures != null) {

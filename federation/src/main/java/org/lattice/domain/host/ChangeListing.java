@@ -1,13 +1,10 @@
 package org.lattice.domain.host;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
-import org.lattice.domain.ledger.ConversationCopy;
+import java.util.Queue;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Need;
-import org.lattice.domain.ledger.ReadAhead;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.proto.FederationProto.Head;
 
@@ -25,12 +22,11 @@ final class ChangeListing {
   private long index;
 
   /** What is left of the stretch that ends at {@link #index}. A burst may fill many pages. */
-  private final SequencedSet<String> stretch = new LinkedHashSet<>(0);
+  private final Queue<Head> stretch = new ArrayDeque<>(0);
 
   private long stretchAfter;
   private long listed;
   private boolean done;
-  private boolean read;
 
   ChangeListing(Ledger ledger, Stretches stretches, PeerChannel link, long afterIndex) {
     this.stretches = stretches;
@@ -64,32 +60,14 @@ final class ChangeListing {
 
   /** Whether the next page needs no wait for the disk. It must be asked before each. */
   boolean isAtHand(Runnable later) {
-    if (stretch.isEmpty() && !takeMore(later)) {
-      return false;
-    }
-    return read
-        || ledger
-            .readAhead()
-            .hasAll(
-                () -> stretch.stream().limit(MOST_PER_PAGE).map(Need::row),
-                ReadAhead.Haste.BULK,
-                () -> {
-                  read = true;
-                  later.run();
-                });
+    return !stretch.isEmpty() || takeMore(later);
   }
 
   /** The heads of the next stretch of the log, as far as the peer may read. There may be none. */
   List<Head> next() {
     List<Head> heads = new ArrayList<>();
-    read = false;
-    for (int i = 0; i < MOST_PER_PAGE && !stretch.isEmpty(); i++) {
-      String conversation = stretch.removeFirst();
-      ConversationCopy copy = ledger.conversation(conversation);
-      long readable = HistoryFeed.readable(copy, link);
-      if (readable > 0 && copy.changedIndex() > stretchAfter) {
-        heads.add(Head.newBuilder().setConversation(conversation).setVersion(readable).build());
-      }
+    while (heads.size() < MOST_PER_PAGE && !stretch.isEmpty()) {
+      heads.add(stretch.remove());
     }
     listed += heads.size();
     done = stretch.isEmpty() && index >= ledger.appliedIndex();
@@ -113,7 +91,7 @@ final class ChangeListing {
         return false;
       }
       if (next.isSorted()) {
-        stretch.addAll(next.of(link.peer()));
+        next.list(link, index, stretch);
         index = next.through();
       }
     }

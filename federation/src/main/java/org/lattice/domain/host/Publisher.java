@@ -1,5 +1,7 @@
 package org.lattice.domain.host;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Hallmarks;
+import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
+import org.lattice.domain.ledger.ServedPacks;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Interest;
 import org.lattice.domain.link.PeerChannel;
@@ -21,10 +25,12 @@ import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Worker;
 import org.lattice.platform.meter.Counter;
 import org.lattice.platform.meter.Probe;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.FederationProto.BundleRequest;
 import org.lattice.protocol.proto.FederationProto.Confirmation;
 import org.lattice.protocol.proto.FederationProto.Listing;
 import org.lattice.protocol.proto.FederationProto.Packet;
@@ -48,6 +54,9 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   private static final int MOST_UNSENT = 16_384;
 
+  /** No link calls its peer more often. */
+  private static final long CALL_NANOS = 100 * MILLI;
+
   final Stretches stretches;
   private final Loop loop;
   private final Ledger ledger;
@@ -56,12 +65,15 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   private final Term term;
   private final RecentChanges recent;
   private final Map<String, HistoryFeed> feeds = new HashMap<>();
+  private final ServedPacks packs;
+  private final Map<String, BundleFeed> bundleFeeds = new HashMap<>();
   private final Map<String, Interest> interests = new HashMap<>();
   private final List<Change> unsigned = new ArrayList<>();
   private final Counter watchedEntries;
   private final Counter unwatchedEntries;
   private final Map<String, Withheld> withheld = new TreeMap<>();
   private boolean recovering;
+  private long connections;
 
   /**
    * What a publisher needs of the leadership that it belongs to.
@@ -79,9 +91,12 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
 
   private record Change(Segment segment, Members members, long index) {}
 
-  public Publisher(Loop loop, Ledger ledger, PeerChannels links, Signing signing, Term term) {
-    this.loop = loop;
-    this.ledger = ledger;
+  /** {@code aside} must not call back once the term is over. */
+  public Publisher(
+      LeaderTerm leading, Worker aside, PeerChannels links, Signing signing, Term term) {
+    this.loop = leading.loop();
+    this.ledger = leading.ledger();
+    this.packs = new ServedPacks(leading, aside);
     this.links = links;
     this.signing = signing;
     this.term = term;
@@ -98,11 +113,13 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     Interest interest = interests.computeIfAbsent(link.peer(), _ -> Interest.atHost(loop));
     HistoryFeed feed = new HistoryFeed(loop, ledger, link, this, recent, interest);
     feeds.put(link.peer(), feed);
+    connections++;
     feed.resendRecent();
   }
 
   public void disconnected(PeerChannel link) {
     withheld.remove(link.peer());
+    bundleFeeds.remove(link.peer());
     HistoryFeed feed = feeds.remove(link.peer());
     if (feed != null) {
       feed.close();
@@ -149,6 +166,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     if (packet.getHeadRequestsCount() > 0 && !recovering) {
       HeadRequests.answer(ledger, link, packet.getHeadRequestsList());
     }
+    packet.getBundleRequestsList().forEach(request -> bundle(link, request));
     if (packet.getWantsCount() > 0) {
       // The peer forgets versions beyond the heads in the answers, so no deposed leader may give
       // one.
@@ -230,6 +248,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
   public void signed(MerkleTree tree, Proof stem) {
     List<Proof> proofs = Hallmarks.ofHeads(tree.proofs(stem), unsigned.size());
     List<HistoryFeed> due = new ArrayList<>();
+    long moment = connections + loop.nanos() / CALL_NANOS;
     for (int i = 0; i < unsigned.size(); i++) {
       Change change = unsigned.get(i);
       Segment segment = change.segment().signed(proofs.get(i));
@@ -237,7 +256,7 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
       RecentChanges.Kind kind = recent.add(segment);
       for (Recipient recipient :
           recent.recipients(segment.conversation(), change.members(), ledger.domain())) {
-        HistoryFeed feed = recipient.readable >= segment.end() ? feedOf(recipient) : null;
+        HistoryFeed feed = recipient.readable >= segment.end() ? feedOf(recipient, moment) : null;
         if (feed != null
             && feed.canFollow(change.members(), segment.end())
             && feed.changed(recipient, segment, kind, change.index())) {
@@ -267,8 +286,15 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
     (watched ? watchedEntries : unwatchedEntries).add(entries);
   }
 
-  /** Without one, the member is called. */
-  private @Nullable HistoryFeed feedOf(Recipient recipient) {
+  /**
+   * Without one, the member is called. {@code moment} grows with time and with each connection, and
+   * until it does, a member that was absent is not looked for again.
+   */
+  private @Nullable HistoryFeed feedOf(Recipient recipient, long moment) {
+    if (recipient.feed == null && recipient.absentAt == moment) {
+      return null;
+    }
+    recipient.absentAt = moment;
     if (recipient.feed == null || recipient.feed.isClosed()) {
       recipient.use(feeds.get(recipient.member));
     }
@@ -300,6 +326,17 @@ public final class Publisher implements Ledger.Listener, Signing.Batch {
       }
     }
     feed.sendLive();
+  }
+
+  /** A recovery may yet replace history, so the peer's wants must wait for its end. */
+  private void bundle(PeerChannel link, BundleRequest request) {
+    if (recovering) {
+      link.out().addBundlesSent(request.getId());
+    } else {
+      bundleFeeds
+          .computeIfAbsent(link.peer(), _ -> new BundleFeed(loop, link, packs))
+          .request(request);
+    }
   }
 
   private Withheld withheld(PeerChannel link) {

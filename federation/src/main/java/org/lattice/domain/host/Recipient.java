@@ -21,6 +21,9 @@ final class Recipient {
   /** Null or closed until it is looked up. */
   @Nullable HistoryFeed feed;
 
+  /** Without a feed, the publisher's moment at which it had none. */
+  long absentAt = Long.MIN_VALUE;
+
   /** The feed's revision at which the fields below were looked up. */
   long revision;
 

@@ -1,11 +1,14 @@
 package org.lattice.domain.host;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Members;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
+import org.lattice.domain.link.PeerChannel;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Counter;
+import org.lattice.protocol.proto.FederationProto.Head;
 
 /**
  * Sorts stretches of the log's changes by member, once for all the peers that are being listed.
@@ -42,6 +48,8 @@ final class Stretches {
 
   private final SequencedSet<Stretch> byUse = new LinkedHashSet<>();
   private long weight;
+
+  private record Change(Head head, long index) {}
 
   Stretches(Loop loop, Ledger ledger) {
     this.ledger = ledger;
@@ -84,7 +92,9 @@ final class Stretches {
     private final long after;
     private long through;
     private final SequencedSet<String> unsorted = new LinkedHashSet<>();
-    private final ListMultimap<String, String> byMember = ArrayListMultimap.create(0, 1);
+    private final Map<Members, List<Change>> byMembers = HashMap.newHashMap(0);
+    private final ListMultimap<String, Members> byMember = ArrayListMultimap.create(0, 1);
+    private int changes;
     private final List<Runnable> waiting = new ArrayList<>(0);
     private boolean read;
 
@@ -122,9 +132,20 @@ final class Stretches {
       return unsorted.isEmpty();
     }
 
-    /** Once it is sorted. */
-    List<String> of(String member) {
-      return byMember.get(member);
+    /** Once it is sorted: what has changed since an index, as far as the member may read. */
+    void list(PeerChannel member, long afterIndex, Collection<Head> heads) {
+      for (Members members : byMember.get(member.peer())) {
+        long readable = members.readable(member.peer(), member.level(), Long.MAX_VALUE);
+        for (Change change : requireNonNull(byMembers.get(members))) {
+          Head head = change.head();
+          if (readable > 0 && change.index() > afterIndex) {
+            heads.add(
+                head.getVersion() <= readable
+                    ? head
+                    : head.toBuilder().setVersion(readable).build());
+          }
+        }
+      }
     }
 
     /** Sorts some more, or else returns false, and runs {@code later} once it can. */
@@ -143,14 +164,28 @@ final class Stretches {
       read = false;
       long before = weight();
       for (int i = 0; i < SORTED_PER_STEP && !isSorted(); i++) {
-        ConversationCopy copy = ledger.conversation(unsorted.getFirst());
-        copy.members().domains().forEach(member -> byMember.put(member, copy.id()));
+        add(ledger.conversation(unsorted.getFirst()));
         unsorted.removeFirst();
         sorted.add(1);
       }
       byMember.removeAll(ledger.domain());
       weight += byUse.contains(this) ? weight() - before : 0;
       return true;
+    }
+
+    /** Conversations with the same members share one list of them, and are sorted together. */
+    private void add(ConversationCopy copy) {
+      if (copy.version() == 0) {
+        return;
+      }
+      Members members = copy.members();
+      List<Change> alike = byMembers.computeIfAbsent(members, _ -> new ArrayList<>(1));
+      if (alike.isEmpty()) {
+        members.domains().forEach(member -> byMember.put(member, members));
+      }
+      Head head = Head.newBuilder().setConversation(copy.id()).setVersion(copy.version()).build();
+      alike.add(new Change(head, copy.changedIndex()));
+      changes++;
     }
 
     private void rowsWereRead() {
@@ -161,7 +196,7 @@ final class Stretches {
     }
 
     private long weight() {
-      return ROWS_PER_STRETCH / 4L + byMember.size();
+      return ROWS_PER_STRETCH / 4L + changes + byMember.size();
     }
   }
 }

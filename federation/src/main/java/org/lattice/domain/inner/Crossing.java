@@ -285,6 +285,7 @@ final class Crossing {
     }
     leg.owesHistory = carried.getOwesHistory();
     cut.getAnswersList().forEach(requests::answered);
+    cut.getBundlesSentList().forEach(requests::bundleSent);
     leg.asksForSigners |= cut.getSignerRequestsCount() > 0;
     leg.through = Math.max(leg.through, cut.getThrough());
     if (cut.hasListing()) {
@@ -297,6 +298,8 @@ final class Crossing {
     if (leg.shard.lagMillis != 0) {
       cut.getSegmentsList()
           .forEach(one -> packet.putClockLagsMs(Segment.conversationOf(one), leg.shard.lagMillis));
+      cut.getPacksList()
+          .forEach(one -> packet.putClockLagsMs(one.getConversation(), leg.shard.lagMillis));
     }
     boolean history = cut.hasListing() || cut.getSegmentsCount() + cut.getHeadsCount() > 0;
     if (history) {

@@ -11,7 +11,9 @@ import org.lattice.domain.budget.Commons;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.link.Interest;
 import org.lattice.platform.Loop;
+import org.lattice.protocol.Packets;
 import org.lattice.protocol.proto.FederationProto.Answer;
+import org.lattice.protocol.proto.FederationProto.BundleRequest;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
@@ -32,6 +34,9 @@ final class Requests {
 
   /** By conversation, those that have not been answered. The peer never repeats one. */
   private final Map<String, Want> wants = new LinkedHashMap<>();
+
+  /** By id, the requests for bundles that have not been sent. Nor does it repeat those. */
+  private final Map<Long, BundleRequest> bundles = new LinkedHashMap<>();
 
   private final Deque<Submitted> submitted = new ArrayDeque<>(0);
   private final Kept all;
@@ -69,6 +74,13 @@ final class Requests {
         wanted(want);
       }
     }
+    for (BundleRequest request : packet.getBundleRequestsList()) {
+      if (bundles.size() == Packets.MOST_OPEN_BUNDLES) {
+        overflowed = true;
+      } else {
+        bundles.put(request.getId(), request);
+      }
+    }
     if (packet.hasSubmission()) {
       submitted(packet.getSubmission());
     }
@@ -94,6 +106,10 @@ final class Requests {
     wants.computeIfPresent(
         answer.getHead().getConversation(),
         (_, want) -> want.getId() == answer.getWant() ? null : want);
+  }
+
+  void bundleSent(long id) {
+    bundles.remove(id);
   }
 
   private void submitted(Submission submission) {
@@ -124,9 +140,13 @@ final class Requests {
     }
   }
 
-  /** The interest and the wants. */
+  /** The interest, the wants and the requests for bundles. */
   Packet standing() {
-    return Packet.newBuilder().addAllWatched(interest.hashes()).addAllWants(wants.values()).build();
+    return Packet.newBuilder()
+        .addAllWatched(interest.hashes())
+        .addAllWants(wants.values())
+        .addAllBundleRequests(bundles.values())
+        .build();
   }
 
   /** Oldest first. */

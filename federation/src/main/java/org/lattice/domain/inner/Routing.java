@@ -50,6 +50,11 @@ final class Routing {
     for (var want : packet.getWantsList()) {
       byId(want.getConversation(), rest, part -> part.addWants(want));
     }
+    for (var request : packet.getBundleRequestsList()) {
+      // It names conversations of one page, which one shard listed.
+      String first = request.getHeldCount() == 0 ? "" : request.getHeld(0).getConversation();
+      byId(first, rest, part -> part.addBundleRequests(request));
+    }
     for (var question : packet.getMembershipQuestionsList()) {
       byId(question.getConversation(), rest, part -> part.addMembershipQuestions(question));
     }

@@ -38,7 +38,7 @@ final class Hosting {
     this.links = links;
     this.ledger = parts.term().ledger();
     this.publisher =
-        new Publisher(parts.term().loop(), ledger, links, parts.signing(), parts.publishing());
+        new Publisher(parts.term(), parts.aside(), links, parts.signing(), parts.publishing());
     this.declarations = new Declarations(parts.term());
     this.endedRoles = new EndedRoles(parts.term(), parts.time());
     this.reception =

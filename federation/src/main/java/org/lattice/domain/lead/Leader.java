@@ -108,7 +108,16 @@ public final class Leader implements Ledger.Listener {
     var publishing = new Publisher.Term(told, lease::confirm, gatherMillis);
     this.arrivals = new Arrivals(scope);
     var parts =
-        new LeaderParts(term, signerGate, signing, time, background, publishing, arrivals, nodes);
+        new LeaderParts(
+            term,
+            signerGate,
+            signing,
+            time,
+            background,
+            scope.guard(environment.aside()),
+            publishing,
+            arrivals,
+            nodes);
     List<Worker> spareCores = environment.spareCores().stream().map(scope::guard).toList();
     this.outside =
         ledger.keys().hasFollowed()

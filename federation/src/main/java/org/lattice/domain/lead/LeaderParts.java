@@ -1,6 +1,7 @@
 package org.lattice.domain.lead;
 
 import java.util.function.Consumer;
+import org.lattice.domain.follow.Bundles;
 import org.lattice.domain.follow.FetchParts;
 import org.lattice.domain.follow.WaitingHistory;
 import org.lattice.domain.host.Publisher;
@@ -13,6 +14,7 @@ import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.shard.Neighbours;
+import org.lattice.platform.Worker;
 
 /**
  * What a leader's work with other domains runs on.
@@ -25,6 +27,7 @@ record LeaderParts(
     Signing signing,
     Timekeeper time,
     BackgroundWork background,
+    Worker aside,
     Publisher.Term publishing,
     Arrivals arrivals,
     Consumer<Note.Builder> nodes) {
@@ -40,6 +43,7 @@ record LeaderParts(
 
   /** A leader calls it once. */
   FetchParts fetching() {
-    return new FetchParts(new WaitingHistory(term), signerGate, time, background);
+    return new FetchParts(
+        new WaitingHistory(term), new Bundles.Room(), signerGate, time, background);
   }
 }

@@ -46,7 +46,9 @@ import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Worker;
 import org.lattice.protocol.BadHistoryException;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.WirePack;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.trust.Keyring;
@@ -282,13 +284,11 @@ final class Peers implements Outside, Links.Handler {
     List<ReceivedSegment> segments = new ArrayList<>(packet.getSegmentsCount());
     try {
       for (ByteString bytes : packet.getSegmentsList()) {
-        ReceivedSegment segment = ReceivedSegment.parse(bytes, bulk ? null : signatures);
-        segment =
-            segment.lagging(packet.getClockLagsMsOrDefault(segment.segment().conversation(), 0));
         segments.add(
-            onSpareCore
-                ? segment.prepared(fetching, ledger.domain(), term.loop().wallMillis())
-                : segment);
+            read(packet, ReceivedSegment.parse(bytes, bulk ? null : signatures), onSpareCore));
+      }
+      for (Segment unpacked : WirePack.parse(packet.getPacksList())) {
+        segments.add(read(packet, ReceivedSegment.of(unpacked, null), onSpareCore));
       }
     } catch (BadHistoryException e) {
       return () -> {
@@ -298,6 +298,14 @@ final class Peers implements Outside, Links.Handler {
     }
     Runnable rest = () -> receive(link, packet, submission, segments, bulk);
     return () -> term.rounds().deferring(link.packetDueNanos(), rest);
+  }
+
+  private ReceivedSegment read(Packet packet, ReceivedSegment parsed, boolean onSpareCore) {
+    ReceivedSegment segment =
+        parsed.lagging(packet.getClockLagsMsOrDefault(parsed.segment().conversation(), 0));
+    return onSpareCore
+        ? segment.prepared(fetching, ledger.domain(), term.loop().wallMillis())
+        : segment;
   }
 
   private void receive(

@@ -10,6 +10,7 @@ import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Head;
+import org.lattice.protocol.proto.FederationProto.Packed;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
 
@@ -40,6 +41,7 @@ public record Need(String conversation, boolean document, @Nullable String addre
   public static Stream<Need> ofFollower(Packet packet) {
     return Streams.concat(
             packet.getSegmentsList().stream().map(Segment::conversationOf),
+            packet.getPacksList().stream().map(Packed::getConversation),
             packet.getHeadsList().stream().map(Head::getConversation),
             packet.getListing().getHeadsList().stream().map(Head::getConversation),
             packet.getComparisonsList().stream().map(SignedHead::getConversation))

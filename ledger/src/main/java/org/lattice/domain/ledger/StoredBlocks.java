@@ -41,12 +41,20 @@ public final class StoredBlocks {
 
     /** As it is sent. */
     ByteString bytes();
+
+    /** Null if that form would lose some of it. */
+    @Nullable PlainSegment plain();
   }
 
   private record Loose(long end, ByteString bytes) implements Block {
     @Override
     public Segment decode() {
       return Stored.segment(bytes);
+    }
+
+    @Override
+    public @Nullable PlainSegment plain() {
+      return PlainSegment.of(bytes);
     }
   }
 

@@ -304,6 +304,9 @@ public final class Link implements PeerChannel {
     int copies = last && !streams ? connection.copies(packet.size()) : 0;
     long bytes = (long) packet.size() * Math.max(1, copies);
     boolean report = pace.sent(bytes, roundTripNanos(), now);
+    if (traffic == Traffic.BULK) {
+      pace.giveWay(builder.getPacksCount() > 0 ? bytes : 0, now);
+    }
     if (report) {
       // A large frame takes time to cross a link even when nothing is ahead of it. An empty one
       // just before it meets only the queue that earlier ones have left.
@@ -505,7 +508,7 @@ public final class Link implements PeerChannel {
   }
 
   /** Such a peer's live packets are mostly catching up, and a hundred may return together. */
-  private boolean isJustBack() {
+  boolean isJustBack() {
     return connectedNanos() < JUST_BACK_NANOS
         && connectedNanos - silentSinceNanos >= PeerConnection.ABSENT_AFTER_NANOS;
   }

@@ -60,6 +60,12 @@ final class LinkPace {
     return true;
   }
 
+  /** See {@link Pacer#giveWay}. */
+  void giveWay(long spareBytes, long now) {
+    own.giveWay(spareBytes, now);
+    shared.giveWay(spareBytes, now);
+  }
+
   private boolean isLimiting(long roundTripNanos, long now) {
     return own.isLimiting(roundTripNanos, now) || shared.isLimiting(roundTripNanos, now);
   }

@@ -206,12 +206,20 @@ public final class PacedSender {
       queue.sources.add(source);
     }
     long sent = shared.sentBytes() + expectedBytes[queue.traffic.getNumber()] - before;
-    long earned = queue.traffic == Traffic.BULK ? -sent : sent / URGENT_BYTES_PER_BULK_BYTE;
-    bulkEarnedBytes = Math.clamp(bulkEarnedBytes + earned, -MOST_PACKET_BYTES, MOST_PACKET_BYTES);
+    bulkEarnedBytes =
+        Math.clamp(bulkEarnedBytes + earned(queue, sent), -MOST_PACKET_BYTES, MOST_PACKET_BYTES);
     if (!queue.sources.isEmpty()) {
       turns.add(queue);
     }
     return true;
+  }
+
+  /** When peers have just come back, their backfill waits for what their users have open. */
+  private static long earned(Queue queue, long sentBytes) {
+    if (queue.traffic == Traffic.BULK) {
+      return -sentBytes;
+    }
+    return queue.link.isJustBack() ? 0 : sentBytes / URGENT_BYTES_PER_BULK_BYTE;
   }
 
   /** What the paces and the peer's credit allow in the time that another shard takes. */

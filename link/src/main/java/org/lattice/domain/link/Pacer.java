@@ -40,6 +40,7 @@ final class Pacer {
   private static final double MOST_ROUND_TRIPS_PER_REPORT = 0.25;
 
   private static final double ROOM_PER_LIVE_BYTE = 4;
+  private static final double TYPING_BYTES_PER_SECOND = 300;
   private static final double SAFE_SHARE = 0.85;
   private static final double REFUTED_AT = 2.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
@@ -54,6 +55,7 @@ final class Pacer {
 
   private final StandingQueue standing;
   private final ProvenRate proven;
+  private final KnownLimit limit;
   private double lastDeliveryRate;
 
   private double rate;
@@ -64,11 +66,13 @@ final class Pacer {
   private long lastCutNanos;
   private long lastReportNanos;
   private long thinNanos;
+  private boolean givesWay;
 
   Pacer(double firstBytesPerSecond, long now) {
     this.firstRate = firstBytesPerSecond;
     this.rate = firstRate;
     this.proven = new ProvenRate(now);
+    this.limit = new KnownLimit(now);
     this.standing = new StandingQueue(now);
     this.delivered = new Throughput(150 * MILLI, now);
     this.live = new Throughput(SECOND / 2, now);
@@ -136,8 +140,21 @@ final class Pacer {
 
   void sent(long bytes, long now) {
     sentBytes += bytes;
+    givesWay = false;
     long burst = Math.max(2 * MILLI, cost(BURST_BYTES));
     readyNanos = now + Math.max(readyNanos - now, -burst) + cost(bytes);
+  }
+
+  /**
+   * What was just sent is bulk, which gives way to anyone who types. The rate then looks for the
+   * link's limit slowly. While that is known, the link idles for as long again as {@code
+   * spareBytes} take, so the rate neither grows nor meets a queue. See journal/bundles.md.
+   */
+  void giveWay(long spareBytes, long now) {
+    givesWay = live.bytesPerSecond(now) > TYPING_BYTES_PER_SECOND;
+    if (givesWay && limit.holds(now)) {
+      readyNanos += cost(spareBytes);
+    }
   }
 
   /** The peer has acknowledged this many more paced bytes. */
@@ -176,7 +193,8 @@ final class Pacer {
         && rate < MOST_AHEAD_OF_DELIVERY * lastDeliveryRate) {
       double calm = (double) (now - lastCutNanos) / roundTrip / CAUTIOUS_ROUND_TRIPS;
       double roundTrips = Math.min(MOST_ROUND_TRIPS_PER_REPORT, (double) sinceReport / roundTrip);
-      double quick = rate * (1 + FIRST_GROWTH_PER_ROUND_TRIP * roundTrips);
+      double growth = givesWay ? GROWTH_PER_ROUND_TRIP : FIRST_GROWTH_PER_ROUND_TRIP;
+      double quick = rate * (1 + growth * roundTrips);
       double cautious = rate * (1 + GROWTH_PER_ROUND_TRIP * Math.min(1, calm) * roundTrips);
       rate = isFirstGrowth(roundTrip, now) ? quick : Math.clamp(safeRate, cautious, quick);
     }
@@ -224,6 +242,7 @@ final class Pacer {
   private void cut(long excessNanos, long roundTripNanos, long now) {
     // While a queue stands, what arrives is what the link can carry.
     double carried = delivered.bytesPerSecond(now);
+    limit.met(carried, now);
     // The first growth is so quick that it has gone well past the link by the time that it shows.
     boolean first = isFirstGrowth(roundTripNanos, now);
     double most = first ? rate / MOST_AHEAD_OF_DELIVERY : GENTLEST_CUT * rate;

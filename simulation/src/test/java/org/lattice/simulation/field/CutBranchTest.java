@@ -87,6 +87,7 @@ class CutBranchTest {
 
     federation.linkDown(B);
     host.restore(backup, 3);
+    federation.runFor(ofSeconds(1)); // The host's last repairs must not reach c.test after all.
     federation.heal(C);
     federation.await("it is back", () -> unreported().equals(List.of(B)));
     host.call(domain -> domain.operator().overrideRecovery());

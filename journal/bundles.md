@@ -1,0 +1,77 @@
+# Backfill in bundles of packs
+
+## The problem
+
+`backfill.json` took 246 s and 14.5 GB, and live typists had a p99 of 364 ms meanwhile. For each of 7.5 million histories the host's loop made a head, read a want, looked up the conversation twice, and sent a block and an answer.
+Flight recordings put that at about 15 µs, so a tenth of the loop would need 19 minutes. Each answer also read a row, to learn whether the host was recovering. And the sorted changes that peers share were forgotten after three stretches, at 150 members each.
+
+**We did not reproduce the 364 ms.** With the link full, at 200 Mbit/s and 60 returning domains, the old code's seconds had a p99 of 111-136 ms. Only the first had 279, and one more 218. With 150 domains at 1,000 Mbit/s they had 107-132, and the first 494.
+A simulated link of 4 Mbit/s does miss now and then. So the full run's delay was probably in its machines or their network, which fewer bytes should help.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Packs in answer to wants | An earlier trial: a quarter of the bytes, but the loop's work for each history stays, and cold packing stalled it. |
+| The host pushes history with its listing, guessing by time what the peer lacks | Not built. It saves the requests, but needs a clock, and guesses wrong after a new leader or a second outage. |
+| One signature for a bundle | Not built. A stored block has a signature of its own and almost no path: about 90 of 460 bytes. Under a shared one, followers would store a path of 256. The host would also sign again what a recovery brought, which must not gain a hallmark. |
+| **The follower names what it has, and another thread answers from the store** | Chosen. |
+
+A bundle promises nothing. Whatever needs the loop is left out, and wanted as before: history that is not stored yet, has an earlier key or a patch, or is in a large block. So a bundle needs no lease, and no follower forgets a version for it.
+Members are read from the same row as the version, and a cached pack is checked against them for each peer. A cut or a new key drops the cache, and what was read from it.
+
+A request keeps to one page of the listing, so a split host's home routes it by its first name. A listing's heads are now made once, for all conversations with the same members together.
+
+A pack may expand 32 times, like a segment, since credit counts what arrives. A lone typist's would expand more, so it is padded. The reader counts each operation as it makes it: 50,000 bytes could otherwise repeat 30 KB of attributes each.
+
+## What it gave
+
+`scenarios/own/backfill-wide.json --focus 0,1,61`, one run each, on 14 cores of a busy machine and before the link's budget:
+
+| | Wants | Bundles |
+|---|---|---|
+| Caught up, s | 22.3 | 8.6 |
+| Through the relay, with the typing, MB | 482 | 128 |
+| The host's loop for a history, µs, from samples, with sealing | 15 | 3.5 |
+
+`backfill.json` with 3,000 conversations and `--focus 0,1,151`, on an idle machine of 32 cores. Neither side had [the one scheduler](one-scheduler.md). Two of the three old runs passed their time limit, for unknown reasons.
+
+| | Wants, e6c1e91b | Bundles, three runs |
+|---|---|---|
+| Caught up, s | 25.2 | 12.5, 12.2, 12.3 |
+| Through the relay, MiB | 889 | 260-262 |
+| The host's loop, busy | 79% | 57-61% |
+| Those who never left: p50, p99 in ms | 62, 179 | 75-78, **223, 203, 260** |
+| All `delivered`, p99 | 191 | **372, 385, 393** |
+| An open, until current: p99 of 30 | 1,227 | 1,197, 357, 1,289 |
+
+**Typing got slower there, in every second of the catch-up.** The real follower's loop was 14-17% busy. We suspect the stand-ins, of which about eight share a thread: they now take histories twice as fast, and each took up to half of that thread.
+That is not shown. The one scheduler now caps a thread's background work jointly, and puts live work first, but no run has been made with it.
+
+## The link's budget
+
+Cheaper bulk only runs faster, until the pace meets a queue. A quarter of the link was the plan, but nothing knows the link until then. So once the pace has met a queue, a bundle's bytes count twice while anyone types, and the pace neither grows nor queues.
+A stall can pass for a queue, so that lasts 2 s at first. It lasts 8 s and then 32 if the next queue comes at a like rate.
+
+`BackfillBesideTypingTest` simulates 4 Mbit/s, and pastes that do not shrink. Without a backfill its p99 is 100-108 ms.
+
+| Bundles use | p99 of the catch-up, ms | Seconds whose longest wait was over 135 ms | Caught up, s |
+|---|---|---|---|
+| All of the link | 142, 148 | 7 of 30 | 32 |
+| Two thirds, for 30 s | | 11 of 33 | 35 |
+| Half, for 10 s | | 6 of 50 | 54 |
+| Half, for 30 s | | 3 of 55 | 59 |
+| **Half, for 2, 8 and 32 s** | 126, 130, 136 | 5 of 45, 3 of 58, 3 of 54 | 48-62 |
+
+While anyone types, all bulk also raises the pace by 20% in a round trip, where other traffic starts with 60%. In `BulkBesideTypingTest`'s backfill at 3 Mbit/s, the p99 of twelve seeds was 175-605 ms before bundles,
+170-280 with them (six at 250 or more), and 170-300 with this rule (one).
+
+A quarter took 104 s, in a run that was spoilt as below. The waits that remain are the pace's probes. For five seconds after a peer returns, what is urgent for it earns bulk no turn. That was not timed by itself.
+
+## What is left
+
+- **Repairs are not paced.** In the fourth of a row of outages, typists waited for 4-5 s, with and without the budget. By the times, the connection's patience had grown past the outage, so all that it had sent into it went again at once.
+- **The first second** of a mass return has a p99 of 500 ms on a host of one core, before and after. We did not find out why. Opens miss their second at the same time.
+- Returning typists' backlogs cost what they did.
+- A history that lacks over 8,192 versions is wanted, since it would gain only one bundle in a round trip. Requests for ranges would let it come in packs.
+- Followers log and store blocks, and pack them again later.
