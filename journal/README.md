@@ -88,6 +88,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [one-way-to-send-history](one-way-to-send-history.md). |
 | [A link that keystrokes alone fill](a-full-link.md) | |
 | [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [one-way-to-send-history](one-way-to-send-history.md). |
+| [Backfill in bundles of packs](bundles.md) | |
 | [A leader with 199 peers](many-peers.md) | Repeating the last push: [one-way-to-send-history](one-way-to-send-history.md). The leader as the limit: [largest-domain](largest-domain.md). |
 | [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |
 | [When a host has lost history](lost-history.md) | |
