@@ -145,7 +145,7 @@ final class Supervisor implements Part {
       standIns.child().start();
     }
     for (Node node : processes.nodes) {
-      if (node.local().index() == 0 && earlier == null) {
+      if (node.local().index() == 0) {
         node.local().found();
       }
     }
