@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
@@ -144,14 +145,23 @@ public final class Signatures {
 
   /** Checks each signature, and that it is the right domain's. Key lifetimes are the caller's. */
   public void verify(Segment segment) throws BadHistoryException {
+    verify(segment, _ -> true);
+  }
+
+  /** As {@link #verify(Segment)}, for some of them. */
+  public void verify(Segment segment, Predicate<Claim> due) throws BadHistoryException {
     for (Claim claim : claims(segment)) {
       Version version = claim.version();
-      if (!signed(claim.domain(), claim.leaf(), claim.proof())) {
+      if (due.test(claim) && !holds(claim)) {
         String subject = claim.head() ? "the history up to version " : "version ";
         throw new BadHistoryException(
             subject + version.number() + " was not signed by " + claim.domain());
       }
     }
+  }
+
+  public boolean holds(Claim claim) {
+    return signed(claim.domain(), claim.leaf(), claim.proof());
   }
 
   /** Whether a known key of the domain signed the leaf. */

@@ -61,10 +61,15 @@ public final class OwnKey {
     return tree.proofs(signRoot(tree));
   }
 
-  /** One signature, and for each tree the stem that {@link MerkleTree#proofs} takes. */
-  public List<Proof> signTogether(List<MerkleTree> trees) {
+  /**
+   * One signature, and for each tree the stem that {@link MerkleTree#proofs} takes. The verifier
+   * need not check it afterwards.
+   */
+  public List<Proof> signTogether(List<MerkleTree> trees, Verifier own) {
     var top = new MerkleTree(trees.toArray(MerkleTree[]::new));
-    return top.proofs(signRoot(top));
+    Proof signed = signRoot(top);
+    own.remember(signer, top.root(), signed.getSignature());
+    return top.proofs(signed);
   }
 
   private Proof signRoot(MerkleTree tree) {

@@ -35,7 +35,7 @@ public final class Verifier {
     if (root == null) {
       return false;
     }
-    int slot = (root[0] << Byte.SIZE | (root[1] & 0xff)) & (REMEMBERED_ROOTS - 1);
+    int slot = slot(root);
     Verified known = verified.get(slot);
     if (known != null && known.matches(signer, root, proof.getSignature())) {
       return true;
@@ -46,6 +46,15 @@ public final class Verifier {
     }
     verified.set(slot, new Verified(signer, root, proof.getSignature()));
     return true;
+  }
+
+  /** Spares the check of a signature that this process has just made, when it comes back. */
+  void remember(Signer signer, byte[] root, ByteString signature) {
+    verified.set(slot(root), new Verified(signer, root, signature));
+  }
+
+  private static int slot(byte[] root) {
+    return (root[0] << Byte.SIZE | (root[1] & 0xff)) & (REMEMBERED_ROOTS - 1);
   }
 
   /** How many proofs needed an Ed25519 check. */

@@ -64,7 +64,7 @@ class BatchSignatureTest {
   void treesShareOneSignature() {
     List<List<ByteString>> batches = List.of(leaves(11), leaves(1), leaves(4));
     List<MerkleTree> trees = batches.stream().map(MerkleTree::new).toList();
-    List<Proof> stems = keyring.currentKey().signTogether(trees);
+    List<Proof> stems = keyring.currentKey().signTogether(trees, verifier);
 
     var checker = new Verifier();
     for (int tree = 0; tree < trees.size(); tree++) {
@@ -78,11 +78,23 @@ class BatchSignatureTest {
     assertThat(checker.verify(signer, leaves(1).getFirst(), misplaced)).isFalse();
   }
 
+  @Test
+  void ownSignaturesNeedNoCheck() {
+    List<ByteString> leaves = leaves(3);
+    var tree = new MerkleTree(leaves);
+    Proof stem = keyring.currentKey().signTogether(List.of(tree), verifier).getFirst();
+    Proof proof = tree.proofs(stem).getFirst();
+
+    assertThat(verifier.verify(signer, leaves.getFirst(), proof)).isTrue();
+    assertThat(verifier.signatureChecks()).isZero();
+    assertThat(verifier.verify(signer, leaves.getLast(), proof)).isFalse();
+  }
+
   /** A host checks a submission's first proof, and stores them all. */
   @Test
   void strayTurnsInAStemCannotSpoilOnlyTheShallowLeaves() {
     var tree = new MerkleTree(leaves(5));
-    Proof stem = keyring.currentKey().signTogether(List.of(tree)).getFirst();
+    Proof stem = keyring.currentKey().signTogether(List.of(tree), verifier).getFirst();
     List<Proof> proofs = tree.proofs(stem.toBuilder().setTurns(1 << 30).build());
 
     assertThat(proofs).isEqualTo(tree.proofs(stem));

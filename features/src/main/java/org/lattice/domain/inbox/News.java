@@ -36,7 +36,6 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
-import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
 /**
@@ -176,8 +175,8 @@ public final class News implements Ledger.Listener {
       copy.news = found;
       note(found);
     }
-    for (Version version : segment.versions()) {
-      noteMentions(copy, version.entry().delta().ops());
+    if (segment.outline().mentions()) {
+      segment.entries().forEach(entry -> noteMentions(copy, entry.delta().ops()));
     }
     if (segment.endsAtRemoval() && !Declining.is(segment.versions().getLast().entry().delta())) {
       for (Op op : segment.versions().getLast().entry().ops()) {

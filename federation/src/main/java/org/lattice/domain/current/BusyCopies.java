@@ -5,11 +5,12 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
 
 /**
@@ -27,11 +28,13 @@ final class BusyCopies {
   private long completeNanos;
 
   /** The last changed is last. */
-  private final SequencedMap<String, Busy> all = new LinkedHashMap<>();
+  private final Chain<Busy> all = new Chain<>();
+
+  private final Map<String, Busy> byConversation = new HashMap<>();
 
   private final SetMultimap<String, Busy> byAccount = LinkedHashMultimap.create();
 
-  private static final class Busy {
+  private static final class Busy extends Chain.Link<Busy> {
     final String conversation;
     Set<String> accounts = Set.of();
     long changedNanos;
@@ -56,8 +59,12 @@ final class BusyCopies {
   }
 
   void changed(ConversationCopy copy) {
-    Busy busy = all.computeIfAbsent(copy.id(), Busy::new);
-    all.putLast(copy.id(), busy);
+    Busy busy =
+        copy.busy instanceof Busy known && all.contains(known)
+            ? known
+            : byConversation.computeIfAbsent(copy.id(), Busy::new);
+    copy.busy = busy;
+    all.moveToEnd(busy);
     busy.changedNanos = loop.nanos();
     if (!busy.accounts.equals(copy.locals())) {
       unlist(busy);
@@ -77,12 +84,17 @@ final class BusyCopies {
   }
 
   private void forgetOld() {
-    while (all.size() > MOST_REMEMBERED
-        || byAccount.size() > MOST_PLACES
-        || (!all.isEmpty()
-            && loop.nanos() - all.firstEntry().getValue().changedNanos > BUSY_NANOS)) {
-      unlist(all.pollFirstEntry().getValue());
+    for (Busy oldest = all.first(); oldest != null && isSurplus(oldest); oldest = all.first()) {
+      all.remove(oldest);
+      byConversation.remove(oldest.conversation);
+      unlist(oldest);
     }
+  }
+
+  private boolean isSurplus(Busy oldest) {
+    return all.size() > MOST_REMEMBERED
+        || byAccount.size() > MOST_PLACES
+        || loop.nanos() - oldest.changedNanos > BUSY_NANOS;
   }
 
   private void unlist(Busy busy) {

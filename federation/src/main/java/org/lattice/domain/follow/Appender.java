@@ -9,6 +9,7 @@ import java.util.Set;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
+import org.lattice.domain.ledger.Appends.Verified;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -190,12 +191,12 @@ public class Appender {
       throws BadHistoryException {
     Segment segment = received.segment();
     checkSiblingsCanRead(segment);
-    boolean verified = received.verified() || verify;
-    if (verified && !received.verified()) {
+    if (verify && !received.verified()) {
       term.ledger().signers().signatures().verify(segment);
     }
     ByteString command = received.command();
-    if (command == null || verified != received.verified()) {
+    if (command == null || (verify && !received.verified())) {
+      Verified verified = verify || received.verified() ? Verified.ALL : ownAuthors(segment);
       command = encode(received, verified, term.ledger().domain(), time);
     }
     time.reserve();
@@ -206,6 +207,18 @@ public class Appender {
     Appends.proposed(copy, segment);
     unapplied.put(copy.id(), segment);
     return Outcome.LOGGED;
+  }
+
+  /** The leader knows its own signatures again, where a sibling would have to check them. */
+  private Verified ownAuthors(Segment segment) throws BadHistoryException {
+    Signatures signatures = term.ledger().signers().signatures();
+    for (Signatures.Claim claim : Signatures.claims(segment)) {
+      if (!claim.head()
+          && !(claim.domain().equals(term.ledger().domain()) && signatures.holds(claim))) {
+        return Verified.NONE;
+      }
+    }
+    return Verified.AUTHORS;
   }
 
   /** An honest host sends nothing above the level that this domain has declared. */
@@ -248,6 +261,11 @@ public class Appender {
   /** The command that logs a segment. For any thread. */
   static ByteString encode(
       ReceivedSegment received, boolean verified, String ownDomain, Timekeeper time) {
+    return encode(received, verified ? Verified.ALL : Verified.NONE, ownDomain, time);
+  }
+
+  private static ByteString encode(
+      ReceivedSegment received, Verified verified, String ownDomain, Timekeeper time) {
     Segment segment = received.segment();
     long recency =
         time.recency(

@@ -18,6 +18,7 @@ import org.lattice.domain.ledger.Need;
 import org.lattice.domain.proto.CallProto.Call;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Fitness;
+import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
@@ -267,6 +268,7 @@ public final class Leadership implements Ledger.Listener {
       leaderNode = status.leader();
       early.clear();
       succession.newLeader();
+      ledger.joinChecks().checkFor(checksJoins() ? this::shareJoins : null);
     }
     if (leader == null && status.leading()) {
       lead();
@@ -296,6 +298,10 @@ public final class Leadership implements Ledger.Listener {
       pressure.heard(sibling, note.getGatherMs());
     } else if (note.getReadAheadCount() > 0) {
       note.getReadAheadList().forEach(id -> ledger.readAhead().with(Need.document(id), () -> {}));
+    } else if (note.getGoodJoinsCount() > 0) {
+      if (note.getTerm() == term) {
+        ledger.cache().writeAsChecked(note.getGoodJoinsList());
+      }
     } else if (note.getFitter()) {
       if (leader != null && note.getTerm() == term) {
         succession.makeWay(sibling);
@@ -351,6 +357,15 @@ public final class Leadership implements Ledger.Listener {
         done ->
             done.completeExceptionally(
                 new UnavailableException("the server was interrupted; try again")));
+  }
+
+  /** The leader has the most to do, so it is the node after it. */
+  private boolean checksJoins() {
+    return seats.count() > 1 && seats.own() == (leaderNode + 1) % seats.count();
+  }
+
+  private void shareJoins(List<GoodJoin> joins) {
+    tellSiblings(Note.newBuilder().addAllGoodJoins(joins));
   }
 
   private void withRow(String conversation, Runnable task) {

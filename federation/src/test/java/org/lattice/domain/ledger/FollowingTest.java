@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.follow.ReceivedSegment;
+import org.lattice.domain.ledger.Appends.Verified;
+import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
@@ -15,6 +18,7 @@ import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.testing.Forgery;
 import org.lattice.protocol.testing.ScriptedHistory;
 import org.lattice.trust.testing.TestFederation;
 
@@ -42,7 +46,7 @@ class FollowingTest {
   @BeforeEach
   void open() {
     ledger.signers().keep(trust.keyring("b.test").own());
-
+    ledger.signers().keep(trust.keyring("a.test").own());
     copy.pin();
   }
 
@@ -63,9 +67,7 @@ class FollowingTest {
 
   @Test
   void aForgeryFailsOnTheLoopAfterTheSpareCoreHasSeenIt() throws Exception {
-    Segment genuine = type(0).getFirst();
-    var wrongLeaf = ByteString.copyFrom(new byte[32]);
-    Segment forged = genuine.signed(trust.keyring("b.test").sign(List.of(wrongLeaf)).getFirst());
+    Segment forged = withForgedHead(type(0).getFirst());
 
     assertThat(onSpareCore(forged).verified()).isFalse();
     log(List.of(forged));
@@ -75,6 +77,76 @@ class FollowingTest {
   @Test
   void historyThatIsOnlyParsedDoesNotPassForChecked() throws Exception {
     assertThat(ReceivedSegment.parse(type(0).getFirst().bytes(), null).verified()).isFalse();
+  }
+
+  @Test
+  void aLeadersWordForTheAuthorsLeavesTheHeadToCheck() throws Exception {
+    history.type("ann@a.test", "x");
+    log(List.of(history.segment(0, 2)), Verified.AUTHORS);
+    show();
+    assertThat(checks()).isEqualTo(1);
+
+    log(List.of(withForgedHead(type(1).getFirst())), Verified.AUTHORS);
+    assertThatThrownBy(this::show).isInstanceOf(Documents.FailedCheck.class);
+  }
+
+  @Test
+  void thatWordDoesNotCoverEarlierSegments() {
+    history.type("ann@a.test", "x");
+    Forgery.ALTERED_TEXT.commit(history, "ann@a.test", trust);
+    log(history.segmentsAfter(0, 1));
+    log(type(1), Verified.AUTHORS);
+
+    assertThatThrownBy(this::show).hasMessage("version 3 was not signed by a.test");
+  }
+
+  @Test
+  void aSiblingsWordSparesTheCheckOfAJoin() {
+    storeCreation();
+    log(type(4));
+    ledger.cache().writeAsChecked(List.of(goodJoin(1)));
+    ledger.cache().flushOldest();
+
+    assertThat(secondBlockEnd()).isEqualTo(5);
+    assertThat(checks()).isZero();
+  }
+
+  @Test
+  void thatWordEndsWhenTheHistoryChanges() {
+    storeCreation();
+    log(type(4));
+    ledger.cache().writeAsChecked(List.of(goodJoin(1)));
+    log(List.of(withForgedHead(type(1).getFirst())));
+    ledger.cache().flushOldest();
+
+    assertThat(secondBlockEnd()).isEqualTo(2);
+  }
+
+  @Test
+  void thatWordDoesNotCoverALongerBlock() {
+    storeCreation();
+    history.type("ann@a.test", "x");
+    Forgery.ALTERED_TEXT.commit(history, "ann@a.test", trust);
+    log(type(2));
+    ledger.cache().writeAsChecked(List.of(goodJoin(3)));
+    ledger.cache().flushOldest();
+
+    assertThat(secondBlockEnd()).isEqualTo(2);
+  }
+
+  @Test
+  void siblingsAreToldOnlyOfJoinsThatHold() {
+    storeCreation();
+    List<GoodJoin> told = new ArrayList<>();
+    ledger.joinChecks().checkFor(told::addAll);
+    log(type(4));
+    ledger.cache().flushOldest();
+    GoodJoin first = goodJoin(1);
+    log(type(1));
+    log(List.of(withForgedHead(type(1).getFirst())));
+    ledger.cache().flushOldest();
+
+    assertThat(told).containsExactly(first);
   }
 
   @Test
@@ -108,10 +180,41 @@ class FollowingTest {
     return history.segmentsAfter(copy.version(), 1);
   }
 
+  private Segment withForgedHead(Segment genuine) {
+    var wrongLeaf = ByteString.copyFrom(new byte[32]);
+    return genuine.signed(trust.keyring("b.test").sign(List.of(wrongLeaf)).getFirst());
+  }
+
+  private void storeCreation() {
+    log(type(0));
+    ledger.cache().flushAll();
+  }
+
+  private GoodJoin goodJoin(long after) {
+    return GoodJoin.newBuilder()
+        .setConversation(ID)
+        .setChangedIndex(copy.changedIndex())
+        .setAfter(after)
+        .setEnd(copy.version())
+        .build();
+  }
+
+  private long secondBlockEnd() {
+    return ledger.histories().after(copy, 1).end();
+  }
+
+  private long checks() {
+    return ledger.signers().verifier.signatureChecks();
+  }
+
   private void log(List<Segment> segments) {
+    log(segments, Verified.NONE);
+  }
+
+  private void log(List<Segment> segments, Verified verified) {
     Round.Builder round = Round.newBuilder().setFormat(Stored.FORMAT);
     segments.forEach(
-        segment -> round.addCommands(Appends.command(ledger.domain(), segment, false, 0)));
+        segment -> round.addCommands(Appends.command(ledger.domain(), segment, verified, 0)));
     ledger.apply(ledger.appliedIndex() + 1, round.build().toByteArray());
   }
 

@@ -87,6 +87,9 @@ final class Appending {
     }
     if (!append.getVerified()) {
       copy.verifiedAfter = segment.end();
+      if (!append.getAuthorsVerified()) {
+        copy.authorsVerifiedAfter = segment.end();
+      }
     }
     if (copy.exactFromMillis == 0
         && !copy.hosted()

@@ -13,13 +13,26 @@ public final class Appends {
 
   private Appends() {}
 
-  /** For any thread. */
+  /** Which of a segment's signatures the leader has checked, so that no node need. */
+  public enum Verified {
+    NONE,
+    AUTHORS,
+    ALL
+  }
+
   public static Command command(String ownDomain, Segment segment, boolean verified, long recency) {
+    return command(ownDomain, segment, verified ? Verified.ALL : Verified.NONE, recency);
+  }
+
+  /** For any thread. */
+  public static Command command(
+      String ownDomain, Segment segment, Verified verified, long recency) {
     Outline outline = segment.outline();
     Append append =
         Append.newBuilder()
             .setSegment(segment.bytes())
-            .setVerified(verified)
+            .setVerified(verified == Verified.ALL)
+            .setAuthorsVerified(verified == Verified.AUTHORS)
             .setAfter(outline.after())
             .setAfterHash(outline.afterHash())
             .setEnd(outline.end())

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +19,7 @@ import org.lattice.domain.budget.Budget;
 import org.lattice.domain.budget.Commons;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Alarm;
@@ -42,6 +44,9 @@ public final class ConversationCache {
 
   /** Of entries. A larger heap may hold more, so that a large domain's bursts are written whole. */
   private static final long LEAST_DIRTY_LIMIT_BYTES = 8 << 20;
+
+  /** The node that checks for its siblings writes a copy at this share of their time or limit. */
+  private static final double CHECKERS_SHARE = 0.95;
 
   private static final int CACHE_BYTES_PER_DIRTY_BYTE = 32;
   private static final int DIRTY_LIMITS_OF_NODE = 4;
@@ -284,6 +289,23 @@ public final class ConversationCache {
     }
   }
 
+  /** Writes the blocks that a sibling has just written, before their tails grow. */
+  public void writeAsChecked(List<GoodJoin> joins) {
+    List<ConversationCopy> due = new ArrayList<>(joins.size());
+    for (GoodJoin join : joins) {
+      ConversationCopy copy = copies.get(join.getConversation());
+      if (copy != null && copy.dirty()) {
+        copy.goodJoin = join;
+        if (JoinChecks.covers(join, copy)) {
+          due.add(copy);
+        }
+      }
+    }
+    if (!due.isEmpty() && !builder.isBusy()) {
+      builder.build(due, this::built);
+    }
+  }
+
   /** Stores the copy's document soon, if that saves enough work at the next load. */
   public void keepDocument(ConversationCopy copy) {
     saver.keep(copy, false);
@@ -359,7 +381,7 @@ public final class ConversationCache {
       }
     }
     unloadLarge();
-    if (isDirtierThan(0.75)) {
+    if (isTooDirty()) {
       buildOldest();
     }
     // Keeps step with the log when it brings more than the builder clears.
@@ -377,6 +399,7 @@ public final class ConversationCache {
     histories.cut(copy, version, batch);
     restores.cut(copy);
     copy.verifiedAfter = version;
+    copy.authorsVerifiedAfter = version;
     if (copy.document != null && copy.document.version() > version) {
       copy.document = null;
     }
@@ -434,6 +457,7 @@ public final class ConversationCache {
     try {
       due.forEach(copy -> moveInto(batch, copy));
       store.write(batch);
+      histories.joins.tell();
     } catch (StorageException e) {
       throw e;
     } catch (RuntimeException | StackOverflowError e) {
@@ -460,6 +484,18 @@ public final class ConversationCache {
     batch.put(Keys.CONVERSATION.of(copy.id()), copy.row().toByteArray());
   }
 
+  private double ownShare() {
+    return histories.joins.checksForSiblings() ? CHECKERS_SHARE : 1;
+  }
+
+  private long flushNanos() {
+    return (long) (ownShare() * settings.flushNanos());
+  }
+
+  private boolean isTooDirty() {
+    return isDirtierThan(ownShare() * 0.75);
+  }
+
   private boolean isDirtierThan(double share) {
     long limit =
         Math.max(LEAST_DIRTY_LIMIT_BYTES, settings.cacheBytes() / CACHE_BYTES_PER_DIRTY_BYTE);
@@ -472,7 +508,7 @@ public final class ConversationCache {
     if (builder.isBusy()) {
       return;
     }
-    long dueNanos = loop.nanos() - (isDirtierThan(0.75) ? 0 : settings.flushNanos());
+    long dueNanos = loop.nanos() - (isTooDirty() ? 0 : flushNanos());
     List<ConversationCopy> due =
         dirty.stream()
             .limit(COPIES_PER_BUILD)
@@ -492,7 +528,7 @@ public final class ConversationCache {
   }
 
   private long untilDue(ConversationCopy copy) {
-    return Math.max(TIDY_NANOS, copy.dirtyNanos + settings.flushNanos() - loop.nanos());
+    return Math.max(TIDY_NANOS, copy.dirtyNanos + flushNanos() - loop.nanos());
   }
 
   private void tidy() {

@@ -13,6 +13,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Residence;
 import org.lattice.domain.proto.LedgerProto.BeforeLoan;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.proto.LedgerProto.Stop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
@@ -116,6 +117,12 @@ public final class ConversationCopy {
   /** The leader checked the signatures of the versions after this one, up to the head. */
   long verifiedAfter;
 
+  /** The same for the authors' signatures alone. It is never later. */
+  long authorsVerifiedAfter;
+
+  /** A sibling's word on its tail. See {@link JoinChecks}. */
+  @Nullable GoodJoin goodJoin;
+
   /**
    * Segments that this node decoded and proposed, kept so that showing them need not decode again.
    */
@@ -137,7 +144,8 @@ public final class ConversationCopy {
   long consideredNanos;
   boolean used;
 
-  // The inbox's records of it, which every edit would otherwise look up. Either may be out of date.
+  // Others' records of it, which every edit would otherwise look up. Each may be out of date.
+  public @Nullable Object busy;
   public @Nullable Object recent;
   public @Nullable Object news;
 
@@ -364,6 +372,7 @@ public final class ConversationCopy {
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
     verifiedAfter = version;
+    authorsVerifiedAfter = version;
     lastOwnDeltas.startAfter(version);
   }
 

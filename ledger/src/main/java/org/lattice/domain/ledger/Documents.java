@@ -193,7 +193,7 @@ public final class Documents {
     Segment segment = histories.after(copy, start);
     try {
       if (segment.end() > copy.checked && start < copy.verifiedAfter) {
-        signatures.verify(segment);
+        signatures.verify(segment, claim -> claim.head() || start < copy.authorsVerifiedAfter);
       }
       document.limitBulk(cache.budget().shownBulkBytes());
       replay(copy, document, withinOwnLevel(document, firstStep(document, segment)));

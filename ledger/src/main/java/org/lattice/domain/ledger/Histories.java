@@ -9,7 +9,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.platform.Store;
-import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.SignedHead;
@@ -30,6 +29,7 @@ public final class Histories {
   private static final int SHARDS_WITH_ALL = 2;
 
   final StoredBlocks blocks;
+  final JoinChecks joins;
   private final Store store;
   private final Signers signers;
   private final Hallmarks hallmarks;
@@ -46,6 +46,7 @@ public final class Histories {
   Histories(
       Store store, StoredBlocks blocks, Signers signers, Hallmarks hallmarks, ServedBlocks served) {
     this.blocks = blocks;
+    this.joins = new JoinChecks(signers.signatures());
     this.served = served;
     this.store = store;
     this.signers = signers;
@@ -173,10 +174,6 @@ public final class Histories {
     served.clear();
   }
 
-  /**
-   * Joining drops all signatures but the last. If those are forged, the earlier ones are the only
-   * proof of versions that a node may have shown.
-   */
   private boolean mayJoin(ConversationCopy copy, Segment block) {
     long ownEnd = copy.beforeLoan == null ? 0 : copy.beforeLoan.getVersion();
     if (block.after() < ownEnd && ownEnd < block.end()) {
@@ -185,19 +182,12 @@ public final class Histories {
     if (copy.hurried && !copy.hosted() && block.size() <= MOST_KEPT_APART) {
       return false; // Other members are about to compare these heads, and joining drops them.
     }
-    if (copy.hosted() || block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
-      return true;
-    }
-    try {
-      signers.signatures().verify(block);
-      return true;
-    } catch (BadHistoryException _) {
-      return false;
-    }
+    return copy.hosted() || joins.isSigned(copy, block);
   }
 
   private static void clearTail(ConversationCopy copy) {
     copy.tail.clear();
+    copy.goodJoin = null;
     copy.tailEntries = 0;
     copy.tailBytes = 0;
   }

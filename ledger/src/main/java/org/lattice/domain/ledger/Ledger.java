@@ -373,6 +373,10 @@ public final class Ledger {
     return histories;
   }
 
+  public JoinChecks joinChecks() {
+    return histories.joins;
+  }
+
   public Documents documents() {
     return documents;
   }

@@ -82,7 +82,7 @@ public final class Signers {
   List<Proof> signTogether(List<MerkleTree> trees) {
     OwnKey key = key();
     keep(key.signer());
-    return key.signTogether(trees);
+    return key.signTogether(trees, verifier);
   }
 
   /** A wall clock that went back would choose a key that has ended, and spoil what it signed. */

@@ -1,0 +1,79 @@
+package org.lattice.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.simulation.User.type;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.lattice.client.OpenConversation;
+
+/** Bob types in Alice's conversation, on a node that does not lead. Carol never opens it. */
+class CheckingOnceTest extends Story {
+  private static final int KEYS = 25;
+
+  private final OpenConversation atAlice = startPad(BOB, CAROL);
+  private final OpenConversation atBob =
+      federation.user(BOB, afterLeader(B, 1).number(), checker.client(BOB)).open(PAD);
+
+  @BeforeEach
+  void settle() {
+    awaitText(atBob, ">");
+    type(atBob, "x");
+    federation.runFor(ofSeconds(15));
+  }
+
+  @Test
+  void theWritersNodeChecksOnlyTheHostsSignatures() {
+    long before = checks(afterLeader(B, 1));
+    typeBurst();
+
+    assertThat(checks(afterLeader(B, 1)) - before).isEqualTo(KEYS);
+    assertThat(atBob.version()).isEqualTo(atAlice.version());
+  }
+
+  @Test
+  void oneNodeChecksWhatNobodyReads() {
+    typeBurst();
+    awaitStoring();
+
+    assertThat(checks(afterLeader(C, 1))).isPositive();
+    assertThat(checks(afterLeader(C, 2))).isZero();
+  }
+
+  @Test
+  void withoutThatNodeTheOthersCheckForThemselves() {
+    SimulatedNode first = afterLeader(C, 1);
+    first.kill();
+    typeBurst();
+    awaitStoring();
+
+    assertThat(checks(afterLeader(C, 2))).isEqualTo(2);
+    first.restart();
+  }
+
+  private void typeBurst() {
+    for (int i = 0; i < KEYS; i++) {
+      type(atBob, "x");
+      federation.runFor(ofMillis(200));
+    }
+    awaitSaved(atBob);
+  }
+
+  /** Checks are counted when the next log entry is applied. */
+  private void awaitStoring() {
+    federation.runFor(ofSeconds(15));
+    type(atAlice, "y");
+    federation.runFor(ofSeconds(4));
+  }
+
+  private SimulatedNode afterLeader(String domain, int places) {
+    SimulatedDomain nodes = federation.domain(domain);
+    return nodes.nodes().get((nodes.leader().number() + places) % SimulatedDomain.NODES);
+  }
+
+  private static long checks(SimulatedNode node) {
+    return node.process().meters().counter("signature_checks", "").value();
+  }
+}
