@@ -28,6 +28,13 @@ I had calibrated on loaded nodes only. On an idle guest, the wait to be woken is
 Now stolen ticks count against at least two cores, a node must use 15% of its cores to leave, and only the worst one, or one in ten, may be away for this reason. A slow node no longer keeps a domain from being settled.
 The price is that three robbed nodes of twelve, as in the full run, lose only one. This version has run only in unit tests.
 
+## Verdicts that went round
+
+In a later run the hosts took 15 to 45% from most machines. The verdict moved to another node every 20 to 30 s, since a node that had left was idle, seemed well after 10 s, and so made way for the next. Each change handed over three to six shards, with waits of 4 to 20 s.
+
+Now a node leaves only if it uses 70% of the time that is left to it, in its cores or in one shard's thread. Below that, the table above shows that staying is cheaper. It then stays away for two minutes, and no other leaves within five minutes of that.
+`SlownessTest` robs twelve nodes in turn for twenty minutes, and allows four verdicts. This has not run at full size.
+
 ## Homes
 
 A home in use moves for evenness only within two minutes of a split or a move, or off a node that is 80% full. Never moving it was simpler, but a new home is led where its parent was, so splitting under load would gain nothing.

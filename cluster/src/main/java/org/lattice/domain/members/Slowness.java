@@ -3,10 +3,14 @@ package org.lattice.domain.members;
 import static java.util.Comparator.comparingLong;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.schedule.Nanos;
@@ -27,8 +31,13 @@ public final class Slowness {
   /** Of its cores. The loop of a node that gets this much is late because of its load. */
   private static final double LOADED_SHARE = 0.35;
 
-  /** Of its cores, too. */
-  private static final double WORKING_SHARE = 0.15;
+  /** Of the time that its host leaves it. With less work, staying costs less than leaving. */
+  private static final double SHORT_SHARE = 0.7;
+
+  /** A host robs one machine after another, and each verdict moves leaders and clients. */
+  private static final long ABSENCE_MEMORY_NANOS = 300 * SECOND;
+
+  private static final long ABSENCE_REST_NANOS = 120 * SECOND;
 
   private static final int NODES_PER_ABSENT = 10;
 
@@ -47,6 +56,10 @@ public final class Slowness {
   private final Owner owner;
   private final Stalls stalls;
   private final DoubleSupplier absent;
+
+  /** When each other node was last heard to be slow, if that was lately. */
+  private final Map<Integer, Long> slowNanos = new HashMap<>();
+
   private boolean slow;
   private int relapses = -1;
   private long wellFromNanos;
@@ -84,12 +97,18 @@ public final class Slowness {
 
   private void judge() {
     long now = loop.nanos();
-    double share = Math.max(absenceThatCounts(), isLoaded() ? 0 : stalls.share());
+    others().filter(roll::isSlow).forEach(node -> slowNanos.put(node, now));
+    slowNanos.values().removeIf(nanos -> now - nanos > ABSENCE_MEMORY_NANOS);
+    double absence = absenceThatCounts();
+    double stalled = isLoaded() ? 0 : stalls.share();
+    double share = Math.max(absence, stalled);
     if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMostBetter(share)) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
       }
-      wellFromNanos = now + Nanos.backoff(FIRST_REST_NANOS, relapses, LONGEST_REST_NANOS);
+      long first = !slow && stalled < SLOW_SHARE ? ABSENCE_REST_NANOS : FIRST_REST_NANOS;
+      long until = now + Nanos.backoff(first, relapses, LONGEST_REST_NANOS);
+      wellFromNanos = until - wellFromNanos > 0 ? until : wellFromNanos;
     }
     if (slow != (wellFromNanos - now > 0)) {
       slow = !slow;
@@ -104,26 +123,33 @@ public final class Slowness {
 
   /**
    * Hosts rob many nodes at once, and the rest could not carry them all. So only the worst few
-   * leave, and only if they have work to lose: an idle guest is merely slow to wake.
+   * leave, and only if what is left to them is too little for their work.
    */
   private double absenceThatCounts() {
     double share = absent.getAsDouble();
-    long ahead =
-        map.get().members().stream()
-            .map(Member::getNode)
-            .filter(node -> node != self && isAhead(node, share))
-            .count();
-    NodeReport own = roll.report(self);
-    boolean working = own != null && own.getBusy() >= WORKING_SHARE;
+    long ahead = others().filter(node -> isAhead(node, share)).count();
     int most = Math.max(1, map.get().members().size() / NODES_PER_ABSENT);
-    return ahead < most && (slow || working) ? share : 0;
+    return ahead < most && (slow || fullestShare() >= SHORT_SHARE * (1 - share)) ? share : 0;
+  }
+
+  /** Of all its cores, or of one shard's thread. */
+  private double fullestShare() {
+    NodeReport own = roll.report(self);
+    return own == null
+        ? 0
+        : own.getCopiesList().stream().map(CopyReport::getBusy).reduce(own.getBusy(), Math::max);
+  }
+
+  private Stream<Integer> others() {
+    return map.get().members().stream().map(Member::getNode).filter(node -> node != self);
   }
 
   /** Of two that have left at the same moment, the lower number stays away. */
   private boolean isAhead(int node, double share) {
     NodeReport its = roll.report(node);
-    return its != null
-        && (slow ? its.getSlow() && node < self : its.getSlow() || its.getStalled() > share);
+    return slow
+        ? roll.isSlow(node) && node < self
+        : slowNanos.containsKey(node) || (its != null && its.getStalled() > share);
   }
 
   private boolean isLoaded() {
@@ -133,12 +159,7 @@ public final class Slowness {
 
   /** Than this one, among the nodes that are heard. One of two is enough. */
   private boolean areMostBetter(double share) {
-    List<NodeReport> others =
-        map.get().members().stream()
-            .filter(member -> member.getNode() != self)
-            .map(member -> roll.report(member.getNode()))
-            .filter(Objects::nonNull)
-            .toList();
+    List<NodeReport> others = others().map(roll::report).filter(Objects::nonNull).toList();
     long better =
         others.stream().filter(its -> !its.getSlow() && MARGIN * its.getStalled() < share).count();
     return 2 * better > others.size();

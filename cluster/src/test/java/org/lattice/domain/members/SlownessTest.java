@@ -39,9 +39,45 @@ class SlownessTest implements Slowness.Owner {
     assertThat(isSlowAmong(busy, absent)).isEqualTo(slow);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.05, 0, false", "0.3, 0.3, false", "0.1, 0.5, true"})
+  void aRobbedNodeStaysUnlessItsCoresOrOneThreadRunShort(float cores, float thread, boolean slow) {
+    var report = NodeReport.newBuilder().setBusy(cores);
+    report.addCopiesBuilder().setBusy(thread);
+
+    assertThat(isSlowAmong(report.build(), 0.45)).isEqualTo(slow);
+  }
+
+  /** As in a run at full size, where the verdict then moved every 20 to 30 s. */
   @Test
-  void anIdleNodeIsNotSlowForWhatItsHostTakes() {
-    assertThat(isSlowAmong(NodeReport.newBuilder().setBusy(0.05f).build(), 0.45)).isFalse();
+  void aHostThatRobsEachNodeInTurnMovesTheVerdictOnceInMinutes() {
+    int nodes = 12;
+    Roll roll = new Roll(loop);
+    ShardMap map = mapOf(nodes);
+    int[] robbed = {0};
+    List<Slowness> all =
+        IntStream.range(0, nodes)
+            .mapToObj(
+                node ->
+                    new Slowness(
+                        loop, node, () -> map, roll, () -> node == robbed[0] ? 0.45 : 0.08, this))
+            .toList();
+    all.forEach(Slowness::start);
+    List<Integer> verdictSeconds = new ArrayList<>();
+
+    for (int second = 0; second < 1200; second++) {
+      robbed[0] = second / 25 % nodes;
+      for (int node = 0; node < nodes; node++) {
+        NodeReport report = all.get(node).describe(NodeReport.newBuilder().setBusy(0.5f)).build();
+        if (report.getSlow() && !roll.isSlow(node)) {
+          verdictSeconds.add(second);
+        }
+        roll.heard(node, report);
+      }
+      scheduler.runFor(ofSeconds(1));
+    }
+
+    assertThat(verdictSeconds).hasSizeBetween(2, 4);
   }
 
   @ParameterizedTest
@@ -60,12 +96,7 @@ class SlownessTest implements Slowness.Owner {
 
   private boolean isSlowAmong(List<NodeReport> all, double absent) {
     Roll roll = new Roll(loop);
-    ShardMap map =
-        ShardMap.first(ShardMap.SEATS)
-            .withMembers(
-                IntStream.range(0, all.size())
-                    .mapToObj(node -> Member.newBuilder().setNode(node).build())
-                    .toList());
+    ShardMap map = mapOf(all.size());
     Slowness slowness = new Slowness(loop, 0, () -> map, roll, () -> absent, this);
     slowness.start();
 
@@ -77,6 +108,14 @@ class SlownessTest implements Slowness.Owner {
     }
 
     return slowness.describe(NodeReport.newBuilder()).getSlow();
+  }
+
+  private static ShardMap mapOf(int nodes) {
+    return ShardMap.first(ShardMap.SEATS)
+        .withMembers(
+            IntStream.range(0, nodes)
+                .mapToObj(node -> Member.newBuilder().setNode(node).build())
+                .toList());
   }
 
   @Override
