@@ -14,6 +14,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.PeopleProto.ResourceRow;
+import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
@@ -39,7 +40,8 @@ public final class NameIndexer {
 
   public NameIndexer(Services services) {
     this.services = services;
-    this.next = new Alarm(services.loop(), this::step);
+    var background = new BackgroundWork(services.loop());
+    this.next = new Alarm(services.loop(), () -> background.add(this::step));
   }
 
   public void setLeading(boolean now) {
@@ -53,14 +55,16 @@ public final class NameIndexer {
     return leading && !committing && (account != null || group != null);
   }
 
-  private void step() {
-    if (!isDue()) {
-      return;
-    }
-    if (services.ledger().format() < FIRST_FORMAT) {
+  private boolean step() {
+    if (isDue() && services.ledger().format() < FIRST_FORMAT) {
       next.roughlyWithin(SECOND);
-      return;
+    } else if (isDue()) {
+      indexSome();
     }
+    return false;
+  }
+
+  private void indexSome() {
     Store store = services.ledger().store();
     AccountChange change = AccountLog.begin(services);
     change.letShardsLag();
