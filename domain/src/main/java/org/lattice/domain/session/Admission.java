@@ -69,6 +69,10 @@ final class Admission {
     if (!viewer.resumes() && viewer.asStranger == null) {
       view.load();
     }
+    if (viewer.carriesOn) {
+      parts.barrier(() -> synced(viewer)); // Its status is kept fresh as any live viewer's is.
+      return;
+    }
     if (parts.leadership().health().getBehindList().contains(copy.host())) {
       parts.leadership().want(copy.id());
     }

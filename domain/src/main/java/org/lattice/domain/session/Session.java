@@ -21,6 +21,7 @@ import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.link.Interest;
 import org.lattice.domain.passage.HandedBack;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
@@ -29,6 +30,7 @@ import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's part in this shard: its viewers and its runs. Its socket is at a gateway. */
 final class Session {
@@ -56,6 +58,7 @@ final class Session {
 
   private final Sessions sessions;
   private final ToShard.Join join;
+  private final long joinedNanos;
   private final Starts starts = new Starts();
   private final Map<String, Viewer> viewers = new LinkedHashMap<>(4);
 
@@ -84,6 +87,7 @@ final class Session {
     this.door = door;
     this.join = join;
     this.number = join.session();
+    this.joinedNanos = sessions.loop().nanos();
   }
 
   String address() {
@@ -382,14 +386,23 @@ final class Session {
 
   private void view(ToShard.Open open) {
     String conversation = open.open().getConversation();
-    View view = sessions.views().of(conversation);
+    boolean carriesOn = carriesOn(open);
+    View view = sessions.views().of(conversation, carriesOn);
     if (view.refusal(address) != null) {
       sendClosed(conversation, open.viewer(), Closed.Cause.TOO_MANY);
       return;
     }
-    Viewer viewer = new Viewer(this, view, open);
+    Viewer viewer = new Viewer(this, view, open, carriesOn);
     viewers.put(conversation, viewer);
     view.add(viewer);
+  }
+
+  /** A gateway names a status only for an open that another copy has answered. */
+  private boolean carriesOn(ToShard.Open open) {
+    return open.status() != null
+        && open.status().getState() == Status.State.LIVE
+        && !open.open().getHash().isEmpty()
+        && nanos() - joinedNanos < Interest.REPEAT_NANOS;
   }
 
   /** Each conversation that a client touches stays in memory for a moment, even if it is closed. */

@@ -40,6 +40,10 @@ final class Viewer implements Room.Guest {
   final Open open;
   private final long number;
   final View view;
+
+  /** It was live at another copy a moment ago, and its client knows of no break. */
+  final boolean carriesOn;
+
   State state = State.SYNCING;
 
   /** The least version that it may be shown first. */
@@ -70,7 +74,8 @@ final class Viewer implements Room.Guest {
 
   private long readNanos;
 
-  Viewer(Session session, View view, ToShard.Open asked) {
+  Viewer(Session session, View view, ToShard.Open asked, boolean carriesOn) {
+    this.carriesOn = carriesOn;
     this.session = session;
     this.view = view;
     this.open = asked.open();

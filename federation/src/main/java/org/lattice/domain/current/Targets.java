@@ -41,6 +41,11 @@ public final class Targets {
     return hosts.isInDoubt(Names.hostOf(conversation));
   }
 
+  /** Whether the host has been out of touch for longer than a failover, and is not caught up. */
+  public boolean mayLackAnythingOf(String host) {
+    return hosts.isUnproven(host);
+  }
+
   /** The version that the leader last named for it, or 0. */
   public long of(String conversation) {
     return Math.max(0, known.getOrDefault(conversation, 0L));

@@ -1,5 +1,7 @@
 package org.lattice.domain.lead;
 
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -11,6 +13,9 @@ import org.lattice.platform.Loop;
 
 /** The followed conversations that are open on this node. It keeps reminding their hosts. */
 public final class Watches {
+  /** Thousands are taken over together, and share a repeat. */
+  private static final long TAKEN_OVER_NANOS = 2 * SECOND;
+
   private final Consumer<String> opened;
   private final Consumer<Watched> repeated;
   private final Alarm repeat;
@@ -25,13 +30,18 @@ public final class Watches {
     this.repeat = new Alarm(loop, this::repeat);
   }
 
-  public void add(ConversationCopy copy) {
-    if (!copy.hosted()) {
-      hosts
-          .computeIfAbsent(copy.host(), _ -> new LinkedHashMap<>())
-          .merge(Interest.hash(copy.id()), 1, Integer::sum);
+  /** One that {@code wasWatched} at another node a moment ago needs only a reminder. */
+  public void add(ConversationCopy copy, boolean wasWatched) {
+    if (copy.hosted()) {
+      return;
+    }
+    int hash = Interest.hash(copy.id());
+    hosts.computeIfAbsent(copy.host(), _ -> new LinkedHashMap<>()).merge(hash, 1, Integer::sum);
+    repeat.roughlyWithin(Interest.REPEAT_NANOS);
+    if (wasWatched) {
+      repeat.within(TAKEN_OVER_NANOS);
+    } else {
       glance(copy);
-      repeat.roughlyWithin(Interest.REPEAT_NANOS);
     }
   }
 

@@ -77,6 +77,10 @@ final class Opened extends Chain.Link<Opened> {
   void placeAt(Part at, long number, boolean mayWait) {
     part = at;
     viewer = number;
+    if (isAdmitted && status == null) {
+      // That tells the next copy that it was live a moment ago.
+      status = Status.newBuilder().setConversation(conversation()).build();
+    }
     isAdmitted = false;
     owesCursor = lasting;
     cursor = cursor == null ? null : cursor.toBuilder().setLasting(lasting).build();
