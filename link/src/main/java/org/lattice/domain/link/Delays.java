@@ -76,6 +76,11 @@ final class Delays {
     return Math.min(roundTrip, Math.min(quickestBefore, quickestNow)) / 2 + aboveLeastNanos;
   }
 
+  /** How much longer the last frame took than the quickest have lately. */
+  long aboveLeastNanos() {
+    return aboveLeastNanos;
+  }
+
   /** The peer's stamps now come from another clock. */
   void newSession(long now) {
     sessionNanos = now;

@@ -478,6 +478,8 @@ public final class Link implements PeerChannel {
         .add(1);
     long pacedBefore = current.pacedArrived();
     boolean fresh = current.receive(header, sequence, packet, relay);
+    meters.loneFrames().add(header.getCopies() == 1 ? 1 : 0);
+    meters.lateness().record(delays.aboveLeastNanos());
     links.handler().clock(this, header.getClockMs());
     gatherMillis = Math.clamp(header.getGatherMs(), 0, Protocols.LONGEST_GATHER_MILLIS);
     pace.delivered(current.pacedArrived() - pacedBefore, loop.nanos());
