@@ -151,6 +151,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Twelve one-core nodes](twelve-small-nodes.md) | |
 | [What a keystroke waits for at 58,000 a second](waiting-for-a-core.md) | |
 | [The load tool's clients beside their nodes](clients-beside-nodes.md) | |
+| [One domain on several relay shards](a-domain-on-several-shards.md) | |
 | [One scheduler for each loop](one-scheduler.md) | |
 | [Calls that hold the loop](calls-that-hold-the-loop.md) | |
 | [Stalls that come in step](stalls-in-step.md) | |
