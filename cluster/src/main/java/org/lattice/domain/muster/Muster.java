@@ -26,6 +26,7 @@ import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.proto.MusterProto.Mustered;
 import org.lattice.domain.proto.MusterProto.Ruling;
 import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
@@ -39,7 +40,7 @@ import org.lattice.replication.ReplicatedLog;
  * Keeps one copy out of service until its shard is mustered and in its node's map, and runs a
  * leader's part in that.
  */
-public final class Muster implements Ledger.Listener {
+public final class Muster implements Feature, Ledger.Listener {
   static final Method<Claim, Ruling> CLAIM =
       new Method<>(Kind.CLAIM, Claim.parser(), Ruling.parser());
   static final long TICK_NANOS = 250 * MILLI;
@@ -103,7 +104,7 @@ public final class Muster implements Ledger.Listener {
     ledger.listen(this);
   }
 
-  /** The ledger has been opened. */
+  @Override
   public void open() {
     readSetup();
     placed = isPlaced();

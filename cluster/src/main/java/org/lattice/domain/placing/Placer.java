@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport.Role;
 import org.lattice.domain.proto.ShardProto.Placement;
 import org.lattice.domain.proto.ShardProto.Split;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
@@ -24,7 +25,7 @@ import org.lattice.platform.Alarm;
  * At the root's leader, keeps changing the map until every copy and leader is where it should be.
  * Each step follows from the map and the nodes' reports, so any later leader carries on.
  */
-public final class Placer {
+public final class Placer implements Feature {
   private static final long STEP_NANOS = 250 * MILLI;
 
   /** A new leader first hears every node, of which one may have a map that the root has lost. */
@@ -88,6 +89,7 @@ public final class Placer {
             && new LeaderPlan(nodes).next().isEmpty());
   }
 
+  @Override
   public void setLeading(boolean leading) {
     if (!leading || !log.isRoot()) {
       moves = null;

@@ -24,12 +24,13 @@ import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.ShardProto.Stamp;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
 
 /** The map as a row of the root, where all of its changes are made. */
-public final class MapLog implements Ledger.Listener {
+public final class MapLog implements Feature, Ledger.Listener {
   private static final int FIRST_FORMAT = 4;
   private static final Set<ByteString> KEYS =
       Set.of(Stored.wrap(Keys.SHARDS.of()), Stored.wrap(Keys.EPOCH.of()));
@@ -56,7 +57,7 @@ public final class MapLog implements Ledger.Listener {
     this.node = node;
   }
 
-  /** The ledger has been opened. */
+  @Override
   public void open() {
     if (isRoot()) {
       tellNode();

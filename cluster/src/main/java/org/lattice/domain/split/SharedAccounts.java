@@ -9,10 +9,11 @@ import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.ShardProto.AccountChanges;
 import org.lattice.domain.proto.ShardProto.AccountsAfter;
 import org.lattice.domain.proto.ShardProto.AccountsThrough;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.ShardMap;
 
 /** Keeps the root's accounts in every shard. Its calls fail if a shard that they need is down. */
-public sealed interface SharedAccounts permits AccountSource, AccountCopier {
+public sealed interface SharedAccounts extends Feature permits AccountSource, AccountCopier {
   long PATIENCE_NANOS = 10 * SECOND;
 
   Method<AccountsAfter, AccountChanges> CHANGES =
@@ -27,8 +28,6 @@ public sealed interface SharedAccounts permits AccountSource, AccountCopier {
         ? new AccountSource(parts, maps)
         : new AccountCopier(parts);
   }
-
-  void setLeading(boolean leading);
 
   /**
    * Completes once this copy has every change that the root had committed. A sign-in waits for no

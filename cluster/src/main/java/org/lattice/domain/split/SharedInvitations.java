@@ -16,6 +16,7 @@ import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.PeopleProto.CountedInvitations;
 import org.lattice.domain.proto.PeopleProto.Inviting;
 import org.lattice.domain.proto.PeopleProto.Uninvited;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
@@ -26,7 +27,7 @@ import org.lattice.platform.Mesh;
  * its seats remembers, and a seat that starts asks the others. The leader also logs them, with
  * nobody waiting for that, in case all seats stop at once. See journal/inviting-strangers.md.
  */
-public final class SharedInvitations {
+public final class SharedInvitations implements Feature {
   /** After so long a node goes by what it knows itself, so that no shard stops with the root. */
   private static final long LEADERS_NANOS = SECOND;
 
@@ -66,6 +67,7 @@ public final class SharedInvitations {
     calls.serve(OF_THE_DAY, (_, answers) -> answers.accept(counts.all(loop.nanos())));
   }
 
+  @Override
   public void setServing(boolean serving) {
     if (!serving || recalled) {
       return;

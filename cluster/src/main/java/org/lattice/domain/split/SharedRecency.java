@@ -7,6 +7,7 @@ import org.lattice.domain.call.Method;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.GatherProto.Recency;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
@@ -17,7 +18,7 @@ import org.lattice.platform.Mesh;
  * each leader keeps comparing its scale with the root's, and whichever is behind follows. No shard
  * waits for that, and no scale goes back.
  */
-public final class SharedRecency {
+public final class SharedRecency implements Feature {
   /** After an election, changes in two shards may be sorted wrongly for up to two of these. */
   private static final long COMPARE_NANOS = 250 * MILLI;
 
@@ -36,6 +37,7 @@ public final class SharedRecency {
     parts.shards().calls().serve(COMPARE, this::asRoot);
   }
 
+  @Override
   public void setLeading(boolean now) {
     if (now && !leading && parts.ledger().shard() != ShardMap.ROOT) {
       next.after(0);

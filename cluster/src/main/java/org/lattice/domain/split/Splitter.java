@@ -19,6 +19,7 @@ import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.schedule.Nanos;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.ShardCalls;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
@@ -35,7 +36,7 @@ import org.lattice.platform.RelayPort;
  *   <li>Once one of those has, the root logs the new map.
  * </ol>
  */
-public final class Splitter {
+public final class Splitter implements Feature {
   private static final Method<Split, Nothing> SPLIT =
       new Method<>(Kind.SPLIT, Split.parser(), Nothing.parser());
   private static final long LOOK_NANOS = 20 * Nanos.MILLI;
@@ -105,6 +106,7 @@ public final class Splitter {
     return shard.keys().hasHosted() || relays.stream().allMatch(RelayPort::divides);
   }
 
+  @Override
   public void setLeading(boolean now) {
     leading = now;
     carryOn();

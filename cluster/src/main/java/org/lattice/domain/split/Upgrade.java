@@ -18,6 +18,7 @@ import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.ShardProto.NodeReport;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap.Shard;
 import org.lattice.platform.Alarm;
@@ -29,7 +30,7 @@ import org.lattice.platform.Alarm;
  * <p>The root decides, and the other shards follow it. A root that has gone back to an old disk
  * follows them.
  */
-public final class Upgrade {
+public final class Upgrade implements Feature {
   private static final Method<Nothing, Formats> FORMATS =
       new Method<>(Kind.FORMATS, Nothing.parser(), Formats.parser());
   private static final long PATIENCE_NANOS = 3 * SECOND;
@@ -49,6 +50,7 @@ public final class Upgrade {
     parts.shards().calls().serve(FORMATS, (_, answers) -> answers.accept(own()));
   }
 
+  @Override
   public void setLeading(boolean leading) {
     if (leading && !isFinished() && !ledger.isBlank()) {
       comparison.within(0);

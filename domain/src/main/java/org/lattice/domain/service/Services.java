@@ -36,6 +36,7 @@ import org.lattice.domain.session.Sessions;
 import org.lattice.domain.session.Strangers;
 import org.lattice.domain.session.Views;
 import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardCalls;
@@ -66,8 +67,6 @@ public final class Services {
   private final Places places;
   private final Inboxes inboxes;
   private final Rewinds rewinds;
-  private final Standings standings;
-  private final Pusher pusher;
   private final BackgroundWork background;
   private final Agreement agreement;
   private final Upgrade upgrade;
@@ -75,15 +74,13 @@ public final class Services {
   private final ShardCalls shardCalls;
   private final MapLog mapLog;
   private final Splitter splitter;
-  private final Placer placer;
   private final SharedAccounts sharedAccounts;
-  private final SharedRecency sharedRecency;
-  private final SharedInvitations sharedInvitations;
   private final Gathering gathering;
   private final SharedNames names;
   private final Contacts contacts;
   private final ShardFiles files;
   private final Muster muster;
+  private final List<Feature> features;
 
   /** {@code statusChanged} must call {@link #changed}. */
   public Services(
@@ -112,10 +109,10 @@ public final class Services {
     mapLog = new MapLog(beside, environment.neighbours(), environment.loop());
     upgrade = new Upgrade(beside, environment.neighbours());
     splitter = new Splitter(beside, mapLog, environment.relays());
-    placer = new Placer(beside, environment.neighbours(), mapLog, splitter);
+    Placer placer = new Placer(beside, environment.neighbours(), mapLog, splitter);
     sharedAccounts = SharedAccounts.of(beside, mapLog);
-    sharedRecency = new SharedRecency(beside, environment.neighbours());
-    sharedInvitations = new SharedInvitations(beside, environment.neighbours());
+    SharedRecency sharedRecency = new SharedRecency(beside, environment.neighbours());
+    SharedInvitations sharedInvitations = new SharedInvitations(beside, environment.neighbours());
     gathering = new Gathering(scope, ledger, calls, shardCalls, environment.neighbours());
     muster = new Muster(beside, mapLog, environment, statusChanged);
     names = new SharedNames(scope, ledger, leadership, gathering);
@@ -154,10 +151,26 @@ public final class Services {
     News news = new News(scope, background, ledger, () -> environment.log().status().era());
     sessions = new Sessions(settings, parts, doors, sharedAccounts, views, news);
     scope.execute(ledger.keyClock()::keepSaving);
-    standings = new Standings(scope, ledger, leadership::send, new Hosts());
-    pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());
+    Standings standings = new Standings(scope, ledger, leadership::send, new Hosts());
+    Pusher pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());
     ReplicatedLog log = environment.log();
     agreement = new Agreement(settings, scope, log, ledger, leadership, statusChanged);
+    features =
+        List.of(
+            mapLog,
+            names,
+            files,
+            agreement,
+            upgrade,
+            splitter,
+            placer,
+            sharedAccounts,
+            sharedRecency,
+            sharedInvitations,
+            standings,
+            pusher,
+            sessions,
+            muster);
     leadership.listen(copies);
     leadership.listen(views);
 
@@ -183,9 +196,7 @@ public final class Services {
   public void open(long index) {
     ledger.open(index);
     copies.open(index);
-    mapLog.open();
-    sessions.open();
-    muster.open();
+    features.forEach(Feature::open);
     new HoleSearch(scope, ledger, leadership::request).start();
     scope.execute(() -> agreement.start(background));
   }
@@ -323,20 +334,10 @@ public final class Services {
     ReplicatedLog.Status status = limit(ofLog);
     muster.look();
     leadership.changed(status);
-    names.changed();
-    files.changed(status.serving());
-    if (status.leading()) {
-      agreement.leading();
+    for (Feature feature : features) {
+      feature.setLeading(status.leading());
+      feature.setServing(status.serving());
     }
-    upgrade.setLeading(status.leading());
-    splitter.setLeading(status.leading());
-    placer.setLeading(status.leading());
-    sharedAccounts.setLeading(status.leading());
-    sharedRecency.setLeading(status.leading());
-    standings.setLeading(status.leading());
-    pusher.setLeading(status.leading());
-    sharedInvitations.setServing(status.serving());
-    sessions.setServing(status.serving());
     balance.changed(status.serving(), status.leading());
   }
 
@@ -354,7 +355,7 @@ public final class Services {
 
   public void close() {
     scope.close();
-    sessions.close();
+    features.forEach(Feature::close);
     balance.changed(false, false);
     leadership.close();
     calls.close();

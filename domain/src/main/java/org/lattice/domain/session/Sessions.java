@@ -22,6 +22,7 @@ import org.lattice.domain.passage.ToGateway.Stopped;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.split.SharedAccounts;
@@ -30,7 +31,7 @@ import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 
 /** The clients of this copy of the shard: who may come, and who must leave. */
-public final class Sessions implements Ledger.Listener {
+public final class Sessions implements Feature, Ledger.Listener {
   private final Settings settings;
   private final SessionParts parts;
   private final Doors doors;
@@ -73,12 +74,13 @@ public final class Sessions implements Ledger.Listener {
     }
   }
 
-  /** The ledger has been opened. */
+  @Override
   public void open() {
     noteAccounts();
   }
 
   /** A copy that may be behind its shard keeps no sessions. */
+  @Override
   public void setServing(boolean serving) {
     if (ended) {
       return;
@@ -101,6 +103,7 @@ public final class Sessions implements Ledger.Listener {
     return Epochs.nameSuffix(parts.ledger());
   }
 
+  @Override
   public void close() {
     end(Stopped.Why.REPAIRING);
   }

@@ -36,13 +36,14 @@ import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.LruMap;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /** The files of one shard, at any of its copies. Its callers check who may do what. */
-public final class ShardFiles {
+public final class ShardFiles implements Feature {
   private static final Method<FileQuestion, Fetching> WANTED =
       new Method<>(Kind.FILE_WANTED, FileQuestion.parser(), Fetching.parser());
   private static final long LEADERS_NANOS = 5 * SECOND;
@@ -80,7 +81,8 @@ public final class ShardFiles {
   }
 
   /** The leader may have changed. */
-  public void changed(boolean nowServing) {
+  @Override
+  public void setServing(boolean nowServing) {
     serving = nowServing;
     Leader leader = leadership.leader();
     if (term != null && !term.leader.equals(leader)) {

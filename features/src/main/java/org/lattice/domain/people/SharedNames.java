@@ -29,12 +29,13 @@ import org.lattice.domain.proto.PeopleProto.KnownNames;
 import org.lattice.domain.proto.PeopleProto.NamesQuestion;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Rank;
 
 /** Any shard's way to the names of a conversation's people in other domains. */
-public final class SharedNames {
+public final class SharedNames implements Feature {
   private static final long PATIENCE_NANOS = 3 * SECOND;
   private static final int FORMAT_WITH_UNNAMED = 5;
   private static final Method<NamesQuestion, KnownNames> OWN = method(Kind.OWN_NAMES);
@@ -84,7 +85,8 @@ public final class SharedNames {
   }
 
   /** The leader may have changed. */
-  public void changed() {
+  @Override
+  public void setLeading(boolean leading) {
     Leader leader = ledger.shard() == ShardMap.ROOT ? leadership.leader() : null;
     if (term != null && !term.leader().equals(leader)) {
       term.scope().close();

@@ -26,6 +26,7 @@ import org.lattice.domain.proto.AttentionProto.PushDue;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Pushes;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
@@ -36,7 +37,7 @@ import org.lattice.protocol.Segment;
  * log, only once its pushes are settled. So a new leader loses none, and may repeat the last, which
  * a browser then recognises. See journal/notifications.md.
  */
-public final class Pusher implements Ledger.Listener {
+public final class Pusher implements Feature, Ledger.Listener {
   private static final long GAP_NANOS = 50 * MILLI;
   private static final int ROWS_PER_PASS = 256;
 
@@ -69,6 +70,7 @@ public final class Pusher implements Ledger.Listener {
     this.next = new Alarm(loop, this::pass);
   }
 
+  @Override
   public void setLeading(boolean now) {
     leading = now;
     if (!leading) {

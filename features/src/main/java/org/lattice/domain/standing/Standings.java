@@ -10,6 +10,7 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.setup.Feature;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
@@ -19,7 +20,7 @@ import org.lattice.protocol.proto.FederationProto;
  * While this node leads, works through the tables of standings to review. The work is in the store
  * and leaves it only through the log, so a new leader carries on.
  */
-public final class Standings implements Ledger.Listener {
+public final class Standings implements Feature, Ledger.Listener {
   private static final long RETRY_NANOS = SECOND;
   private static final byte REVIEWS = Keys.REVIEW.of()[0];
 
@@ -60,6 +61,7 @@ public final class Standings implements Ledger.Listener {
     this.sweeps = new Passes(new Sweeps(ledger, leader));
   }
 
+  @Override
   public void setLeading(boolean now) {
     boolean began = now && !leading;
     leading = now;

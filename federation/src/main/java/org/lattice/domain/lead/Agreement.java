@@ -18,6 +18,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
@@ -30,7 +31,7 @@ import org.lattice.replication.ReplicatedLog;
  * domains get, logs the heads that have changed. A node that has another still votes and stores
  * entries, but neither serves nor leads, until an operator replaces it or the leader's is gone.
  */
-public final class Agreement implements Ledger.Listener {
+public final class Agreement implements Feature, Ledger.Listener {
   private static final long COMPARE_NANOS = 3 * SECOND;
   private static final long REPORT_NANOS = SECOND;
   private static final long HEARD_NANOS = 3 * REPORT_NANOS;
@@ -97,8 +98,9 @@ public final class Agreement implements Ledger.Listener {
                 + " than the leader's");
   }
 
-  public void leading() {
-    if (!uncompared.isEmpty()) {
+  @Override
+  public void setLeading(boolean leading) {
+    if (leading && !uncompared.isEmpty()) {
       compare.within(COMPARE_NANOS);
     }
   }
