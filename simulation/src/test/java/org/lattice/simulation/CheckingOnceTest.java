@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
@@ -12,6 +14,8 @@ import org.lattice.client.OpenConversation;
 /** Bob types in Alice's conversation, on a node that does not lead. Carol never opens it. */
 class CheckingOnceTest extends Story {
   private static final int KEYS = 25;
+  private static final int CROWD = 100;
+  private static final int BLOCKS = 3;
 
   private final OpenConversation atAlice = startPad(BOB, CAROL);
   private final OpenConversation atBob =
@@ -51,6 +55,21 @@ class CheckingOnceTest extends Story {
 
     assertThat(checks(afterLeader(C, 2))).isEqualTo(2);
     first.restart();
+  }
+
+  @Test
+  void aNodeThatShowsACrowdChecksItsBlocksForTheOthers() {
+    List<OpenConversation> crowd =
+        Stream.generate(() -> federation.user(CAROL).open(PAD)).limit(CROWD).toList();
+    crowd.forEach(open -> awaitText(open, ">x"));
+    long before = checks(afterLeader(B, 2));
+    for (int key = 0; key < BLOCKS * 512; key++) {
+      type(crowd.get(key % CROWD), "x");
+      federation.runFor(ofMillis(6));
+    }
+    crowd.forEach(this::awaitSaved);
+
+    assertThat(checks(afterLeader(B, 2)) - before).isLessThan(BLOCKS * CROWD / 2);
   }
 
   private void typeBurst() {

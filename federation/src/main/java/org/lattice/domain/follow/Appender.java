@@ -260,11 +260,6 @@ public class Appender {
 
   /** The command that logs a segment. For any thread. */
   static ByteString encode(
-      ReceivedSegment received, boolean verified, String ownDomain, Timekeeper time) {
-    return encode(received, verified ? Verified.ALL : Verified.NONE, ownDomain, time);
-  }
-
-  private static ByteString encode(
       ReceivedSegment received, Verified verified, String ownDomain, Timekeeper time) {
     Segment segment = received.segment();
     long recency =

@@ -3,6 +3,7 @@ package org.lattice.domain.follow;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Limits;
+import org.lattice.domain.ledger.Appends.Verified;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
@@ -68,6 +69,6 @@ public record ReceivedSegment(
         lagMillis,
         verified,
         Screening.keysCountUntil(segment, fetching.signerGate(), wallMillis),
-        Appender.encode(this, verified, ownDomain, fetching.time()));
+        Appender.encode(this, verified ? Verified.ALL : Verified.NONE, ownDomain, fetching.time()));
   }
 }

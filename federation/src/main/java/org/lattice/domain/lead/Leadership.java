@@ -18,7 +18,6 @@ import org.lattice.domain.ledger.Need;
 import org.lattice.domain.proto.CallProto.Call;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Fitness;
-import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.LedgerProto.Watched;
@@ -112,6 +111,7 @@ public final class Leadership implements Ledger.Listener {
             this::sharePressure);
     ledger.listen(this);
     ledger.readAhead().tellSiblingsBy(ids -> tellSiblings(Note.newBuilder().addAllReadAhead(ids)));
+    ledger.joinChecks().tellSiblingsBy(all -> tellSiblings(Note.newBuilder().addAllGoodJoins(all)));
     CopyQuestions.serve(calls, task -> Optional.ofNullable(leader).ifPresent(task));
   }
 
@@ -268,7 +268,7 @@ public final class Leadership implements Ledger.Listener {
       leaderNode = status.leader();
       early.clear();
       succession.newLeader();
-      ledger.joinChecks().checkFor(checksJoins() ? this::shareJoins : null);
+      ledger.joinChecks().setFirst(checksJoins());
     }
     if (leader == null && status.leading()) {
       lead();
@@ -300,7 +300,7 @@ public final class Leadership implements Ledger.Listener {
       note.getReadAheadList().forEach(id -> ledger.readAhead().with(Need.document(id), () -> {}));
     } else if (note.getGoodJoinsCount() > 0) {
       if (note.getTerm() == term) {
-        ledger.cache().writeAsChecked(note.getGoodJoinsList());
+        ledger.cache().heard(note.getGoodJoinsList());
       }
     } else if (note.getFitter()) {
       if (leader != null && note.getTerm() == term) {
@@ -362,10 +362,6 @@ public final class Leadership implements Ledger.Listener {
   /** The leader has the most to do, so it is the node after it. */
   private boolean checksJoins() {
     return seats.count() > 1 && seats.own() == (leaderNode + 1) % seats.count();
-  }
-
-  private void shareJoins(List<GoodJoin> joins) {
-    tellSiblings(Note.newBuilder().addAllGoodJoins(joins));
   }
 
   private void withRow(String conversation, Runnable task) {

@@ -104,7 +104,7 @@ class FollowingTest {
   void aSiblingsWordSparesTheCheckOfAJoin() {
     storeCreation();
     log(type(4));
-    ledger.cache().writeAsChecked(List.of(goodJoin(1)));
+    ledger.cache().heard(List.of(goodJoin(1)));
     ledger.cache().flushOldest();
 
     assertThat(secondBlockEnd()).isEqualTo(5);
@@ -112,10 +112,10 @@ class FollowingTest {
   }
 
   @Test
-  void thatWordEndsWhenTheHistoryChanges() {
+  void thatWordDoesNotCoverLaterVersions() {
     storeCreation();
     log(type(4));
-    ledger.cache().writeAsChecked(List.of(goodJoin(1)));
+    ledger.cache().heard(List.of(goodJoin(1)));
     log(List.of(withForgedHead(type(1).getFirst())));
     ledger.cache().flushOldest();
 
@@ -128,7 +128,34 @@ class FollowingTest {
     history.type("ann@a.test", "x");
     Forgery.ALTERED_TEXT.commit(history, "ann@a.test", trust);
     log(type(2));
-    ledger.cache().writeAsChecked(List.of(goodJoin(3)));
+    ledger.cache().heard(List.of(goodJoin(3)));
+    ledger.cache().flushOldest();
+
+    assertThat(secondBlockEnd()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyWhatCameAfterThatWordIsChecked() {
+    storeCreation();
+    history.type("ann@a.test", "x");
+    log(type(1));
+    ledger.cache().heard(List.of(goodJoin(1)));
+    log(type(2));
+    ledger.cache().flushOldest();
+
+    assertThat(secondBlockEnd()).isEqualTo(5);
+    assertThat(checks()).isEqualTo(1);
+  }
+
+  @Test
+  void aWordFromBeforeACutDoesNotCount() {
+    storeCreation();
+    List<Segment> keys = type(2);
+    log(keys);
+    GoodJoin late = goodJoin(1);
+    ledger.cache().cut(copy, 1);
+    log(List.of(keys.getFirst(), withForgedHead(keys.getLast())));
+    ledger.cache().heard(List.of(late));
     ledger.cache().flushOldest();
 
     assertThat(secondBlockEnd()).isEqualTo(2);
@@ -138,10 +165,11 @@ class FollowingTest {
   void siblingsAreToldOnlyOfJoinsThatHold() {
     storeCreation();
     List<GoodJoin> told = new ArrayList<>();
-    ledger.joinChecks().checkFor(told::addAll);
+    ledger.joinChecks().tellSiblingsBy(told::addAll);
+    ledger.joinChecks().setFirst(true);
     log(type(4));
     ledger.cache().flushOldest();
-    GoodJoin first = goodJoin(1);
+    GoodJoin first = goodJoin(1).toBuilder().setWritten(true).build();
     log(type(1));
     log(List.of(withForgedHead(type(1).getFirst())));
     ledger.cache().flushOldest();

@@ -289,14 +289,14 @@ public final class ConversationCache {
     }
   }
 
-  /** Writes the blocks that a sibling has just written, before their tails grow. */
-  public void writeAsChecked(List<GoodJoin> joins) {
+  /** Blocks that the sibling has just written are written here too, before their tails grow. */
+  public void heard(List<GoodJoin> joins) {
     List<ConversationCopy> due = new ArrayList<>(joins.size());
     for (GoodJoin join : joins) {
       ConversationCopy copy = copies.get(join.getConversation());
       if (copy != null && copy.dirty()) {
         copy.goodJoin = join;
-        if (JoinChecks.covers(join, copy)) {
+        if (join.getWritten()) {
           due.add(copy);
         }
       }
@@ -378,8 +378,10 @@ public final class ConversationCache {
         flush(List.of(copy));
       } else {
         copy.tail.compact();
+        histories.joins.applied(copy);
       }
     }
+    histories.joins.tell();
     unloadLarge();
     if (isTooDirty()) {
       buildOldest();
@@ -485,7 +487,7 @@ public final class ConversationCache {
   }
 
   private double ownShare() {
-    return histories.joins.checksForSiblings() ? CHECKERS_SHARE : 1;
+    return histories.joins.isFirst() ? CHECKERS_SHARE : 1;
   }
 
   private long flushNanos() {

@@ -14,73 +14,105 @@ import org.lattice.protocol.Signatures;
  * the last. If those are forged, the earlier ones are the only proof of versions that a node may
  * have shown.
  *
- * <p>One node of a shard writes its copies a little before the others, and tells them what it has
- * found. They then write the same blocks unchecked. A node that hears nothing checks for itself.
+ * <p>Siblings spare each other these checks. One of them writes its copies a little before the
+ * others, who then write the same blocks. A crowd fills a block on all of them at once, so a node
+ * that shows one keeps saying how far it has come. What no sibling has vouched for is checked here.
  */
 public final class JoinChecks {
+  /** A full block can hold hundreds of signatures, and the loop waits for those that are left. */
+  private static final int UNTOLD_VERSIONS = 32;
+
   private final Signatures signatures;
   private final List<GoodJoin> untold = new ArrayList<>();
-  private @Nullable Consumer<List<GoodJoin>> siblings;
+  private Consumer<List<GoodJoin>> siblings = _ -> {};
+  private boolean first;
 
   JoinChecks(Signatures signatures) {
     this.signatures = signatures;
   }
 
-  /** Makes this node the one that checks for its siblings, or with null another. */
-  public void checkFor(@Nullable Consumer<List<GoodJoin>> siblings) {
+  public void tellSiblingsBy(Consumer<List<GoodJoin>> siblings) {
     this.siblings = siblings;
   }
 
-  boolean checksForSiblings() {
-    return siblings != null;
+  /** Whether this is the node that writes before its siblings. */
+  public void setFirst(boolean first) {
+    this.first = first;
+  }
+
+  boolean isFirst() {
+    return first;
   }
 
   boolean isSigned(ConversationCopy copy, Segment block) {
     if (block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
       return true;
     }
-    boolean isLast = block.end() == copy.version;
-    GoodJoin told = copy.goodJoin;
-    if (isLast && told != null && covers(told, copy) && told.getAfter() <= block.after()) {
-      return true;
-    }
-    if (!isChecked(copy, block)) {
+    if (block.end() > shown(copy) && !holdsAll(block, wordFor(copy, block))) {
       return false;
     }
-    if (isLast && siblings != null) {
-      untold.add(
-          GoodJoin.newBuilder()
-              .setConversation(copy.id())
-              .setChangedIndex(copy.changedIndex)
-              .setAfter(block.after())
-              .setEnd(block.end())
-              .build());
+    if (first && block.end() == copy.version) {
+      untold.add(word(copy, block.after()).setWritten(true).build());
     }
     return true;
   }
 
-  /** Call it after each write. */
+  /** Call it once a log entry's versions have been shown. */
+  void applied(ConversationCopy copy) {
+    long told = copy.goodJoin == null ? copy.storedVersion() : copy.goodJoin.getEnd();
+    if (copy.version - told >= UNTOLD_VERSIONS
+        && copy.verifiedAfter > told
+        && !copy.hosted()
+        && shown(copy) == copy.version) {
+      copy.goodJoin = word(copy, 0).build();
+      untold.add(copy.goodJoin);
+    }
+  }
+
   void tell() {
-    if (siblings != null && !untold.isEmpty()) {
+    if (!untold.isEmpty()) {
       siblings.accept(List.copyOf(untold));
+      untold.clear();
     }
-    untold.clear();
   }
 
-  /** A hash would not do: after a cut, the same entries may come with other signatures. */
-  static boolean covers(GoodJoin join, ConversationCopy copy) {
-    return join.getChangedIndex() == copy.changedIndex && join.getEnd() == copy.version;
+  /**
+   * A hash would not do: after a cut, the same entries may come with other signatures. But a cut
+   * writes its copy, so none lies between the log entries that changed one tail.
+   */
+  private static @Nullable GoodJoin wordFor(ConversationCopy copy, Segment block) {
+    GoodJoin word = copy.goodJoin;
+    return word != null
+            && word.getChangedIndex() >= copy.firstDirtyIndex
+            && word.getChangedIndex() <= copy.changedIndex
+            && word.getEnd() <= block.end()
+        ? word
+        : null;
   }
 
-  private boolean isChecked(ConversationCopy copy, Segment block) {
-    if (copy.document != null && block.end() <= copy.document.version()) {
-      return true;
-    }
+  private boolean holdsAll(Segment block, @Nullable GoodJoin word) {
+    long after = word == null ? 0 : word.getAfter();
+    long end = word == null ? 0 : word.getEnd();
     try {
-      signatures.verify(block);
+      if (after > block.after() || end < block.end()) {
+        signatures.verify(
+            block, claim -> claim.version().number() <= after || claim.version().number() > end);
+      }
       return true;
     } catch (BadHistoryException _) {
       return false;
     }
+  }
+
+  private static long shown(ConversationCopy copy) {
+    return copy.document == null ? 0 : copy.document.version();
+  }
+
+  private static GoodJoin.Builder word(ConversationCopy copy, long after) {
+    return GoodJoin.newBuilder()
+        .setConversation(copy.id())
+        .setChangedIndex(copy.changedIndex)
+        .setAfter(after)
+        .setEnd(copy.version);
   }
 }
