@@ -145,6 +145,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Clients' sockets on other threads](sockets-on-other-threads.md) | Those threads now hold the whole connection: [the-gateway](the-gateway.md). |
 | [The gateway](the-gateway.md) | Watchers and tokens have changed: [remote-passages](remote-passages.md). |
 | [Sockets that use other nodes' copies](remote-passages.md) | |
+| [A keystroke's hops inside a large domain](a-keystrokes-hops.md) | |
 | [HTTP calls at a node that lacks their shard](calls-at-any-node.md) | |
 | [What still differed for users of a grown domain](users-of-a-grown-domain.md) | |
 | [Splitting by itself, for load and for size](splitting-by-itself.md) | |

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.lattice.domain.passage.InwardWay;
 import org.lattice.domain.program.ShardAnswers;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.proto.LedgerProto.Note;
+import org.lattice.domain.proto.PassageProto.Shortcut;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.restore.Withdrawals;
@@ -36,6 +38,7 @@ import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.setup.Way;
 import org.lattice.domain.shard.Neighbours;
+import org.lattice.domain.shard.Seats;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.DurableStore;
 import org.lattice.platform.StorageException;
@@ -71,7 +74,7 @@ public final class Domain implements DomainAccess {
     this.settings = settings;
     this.environment = environment;
     this.frozenViews = new FrozenViews(environment);
-    this.doors = new Doors(environment.loop(), environment.neighbours().passages());
+    this.doors = new Doors(environment.loop(), environment.neighbours().passages(), new ToLeader());
     this.balance =
         new Balance(
             settings, environment.loop(), gateways, environment.neighbours(), this::tellLoad);
@@ -240,6 +243,31 @@ public final class Domain implements DomainAccess {
     @Override
     public ClientInput connect(ClientLink link) {
       return Domain.this.connect(link);
+    }
+  }
+
+  private final class ToLeader implements Doors.Shortcuts {
+    private static final int FORMAT_WITH_SHORTCUTS = 6;
+
+    @Override
+    public OptionalInt node() {
+      Seats seats = environment.neighbours().seats();
+      int leader = environment.log().status().leader();
+      return services == null
+              || services.ledger().format() < FORMAT_WITH_SHORTCUTS
+              || leader == ReplicatedLog.NO_LEADER
+              || leader == seats.own()
+          ? OptionalInt.empty()
+          : OptionalInt.of(seats.nodes().get(leader));
+    }
+
+    @Override
+    public void take(Shortcut shortcut) {
+      Leader leader = services == null ? null : services.leadership().leader();
+      if (leader != null) {
+        leader.hurry(
+            shortcut.getConversation(), Stored.delta(shortcut.getDelta()), shortcut.getTokenKey());
+      }
     }
   }
 

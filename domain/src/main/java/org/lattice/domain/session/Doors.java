@@ -5,9 +5,11 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.passage.InwardItems;
 import org.lattice.domain.passage.Outlet;
 import org.lattice.domain.passage.OutwardItems;
@@ -17,6 +19,7 @@ import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.passage.Tunnel;
 import org.lattice.domain.passage.Tunnels;
 import org.lattice.domain.proto.PassageProto.Offer;
+import org.lattice.domain.proto.PassageProto.Shortcut;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
@@ -32,6 +35,7 @@ public final class Doors implements Tunnels.Owner {
 
   private final Loop loop;
   private final Tunnels tunnels;
+  private final Shortcuts shortcuts;
   private final List<Door> doors = new ArrayList<>();
   private final Alarm sign;
 
@@ -44,8 +48,17 @@ public final class Doors implements Tunnels.Owner {
   private long lastAccountChange;
   private long doubtEndsNanos;
 
-  public Doors(Loop loop, Siblings mesh) {
+  /** The quick way for keystrokes to other hosts, from other nodes' gateways to the leader. */
+  public interface Shortcuts {
+    /** The other node to which they should go, if any. */
+    OptionalInt node();
+
+    void take(Shortcut shortcut);
+  }
+
+  public Doors(Loop loop, Siblings mesh, Shortcuts shortcuts) {
     this.loop = loop;
+    this.shortcuts = shortcuts;
     this.tunnels = new Tunnels(loop, mesh, Tunnel.Limits.PASSAGE, this);
     this.sign = new Alarm(loop, this::giveSign);
     this.doubtEndsNanos = loop.nanos();
@@ -87,9 +100,17 @@ public final class Doors implements Tunnels.Owner {
     add(door);
   }
 
-  /** A gateway is looking for a copy. */
   @Override
   public void noted(int address, ByteString note) {
+    if (note.isEmpty()) {
+      offerTo(address);
+    } else if (sessions != null) {
+      shortcuts.take(Stored.parse(Shortcut.parser(), note.toByteArray()));
+    }
+  }
+
+  /** A gateway is looking for a copy. */
+  private void offerTo(int address) {
     Offer.Builder offer = Offer.newBuilder();
     if (sessions != null && loop.nanos() - doubtEndsNanos >= 0) {
       offer
@@ -174,7 +195,7 @@ public final class Doors implements Tunnels.Owner {
     }
     for (Door door : doors) {
       if (door.apart) {
-        door.send(new ToGateway.Alive(sessions != null && sessions.leads()));
+        door.send(new ToGateway.Alive(sessions != null && sessions.leads(), shortcuts.node()));
         sign.within(SIGN_GAP_NANOS);
       }
     }

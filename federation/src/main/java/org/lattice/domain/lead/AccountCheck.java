@@ -7,14 +7,17 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountRows;
+import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.platform.LruMap;
 import org.lattice.platform.Store;
 
@@ -29,7 +32,7 @@ final class AccountCheck {
   private final Rounds rounds;
   private final AccountRows accounts;
   private final Map<ByteString, Row> unapplied = new HashMap<>();
-  private final Map<ByteString, Boolean> verdicts = new LruMap<>(MOST_VERDICTS);
+  private final Map<ByteString, Optional<TokenRow>> verdicts = new LruMap<>(MOST_VERDICTS);
 
   AccountCheck(Store store, Rounds rounds) {
     this.store = store;
@@ -39,7 +42,18 @@ final class AccountCheck {
 
   /** Whether the token with this key is valid. */
   boolean admits(ByteString token) {
-    return verdicts.computeIfAbsent(token, _ -> accounts.owner(token) != null);
+    return valid(token).isPresent();
+  }
+
+  /** Whether it also may write in the conversation. */
+  boolean letsWrite(ByteString token, String conversation) {
+    return valid(token)
+        .filter(new TokenUse(TokenUse.Kind.WRITE, conversation)::isOpenTo)
+        .isPresent();
+  }
+
+  private Optional<TokenRow> valid(ByteString token) {
+    return verdicts.computeIfAbsent(token, _ -> Optional.ofNullable(accounts.validAt(token, 0)));
   }
 
   /** Logs a command's rows, or only its ticket if a row is no longer as its sender expects. */

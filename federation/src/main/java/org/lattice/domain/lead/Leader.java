@@ -1,5 +1,6 @@
 package org.lattice.domain.lead;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.RootConflicts;
@@ -276,6 +278,27 @@ public final class Leader implements Ledger.Listener {
             command, delta.number() == 1 ? () -> submitter.decided(copy, delta.writer()) : null);
     if (ledger.refusals().covering(copy, delta) == null) {
       submitter.hurry(copy, delta);
+    }
+  }
+
+  /**
+   * Sends a keystroke to its host, ahead of the command that will hold it. It has passed no copy's
+   * checks, so all else is left to that command. See journal/a-keystrokes-hops.md.
+   */
+  public void hurry(String conversation, Delta delta, ByteString token) {
+    if (delta.number() == 1
+        || !delta.ops().stream().allMatch(op -> op instanceof Op.Edit)
+        || !lease.holds()
+        || term.rounds().overloaded()
+        || !ledger.holds(conversation)
+        || !accountCheck.letsWrite(token, conversation)) {
+      return;
+    }
+    ConversationCopy copy = ledger.conversation(conversation);
+    if (ledger.access().wasInvited(copy, delta.writer().author())
+        && ledger.refusals().of(copy, delta.writer()) == null) {
+      Tracing.mark(scope, Probe.AT_LEADER, delta);
+      home().host(copy.host()).submitter().hurry(copy, delta);
     }
   }
 

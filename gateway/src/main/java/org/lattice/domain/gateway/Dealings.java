@@ -115,6 +115,16 @@ final class Dealings {
       part.unanswered.add(writer, delta.number());
       boolean afterDeferral = handedBack.precedes(conversation, writer.id(), delta.number());
       part.send(new ToShard.Submit(part.number, conversation, delta, afterDeferral));
+      Opened opened = opens.get(conversation);
+      // It passes none of the copy's limits, and must not overtake another writer's deltas.
+      if (opened != null
+          && opened.isAdmittedAt(part)
+          && !afterDeferral
+          && !gathering
+          && dropped.isEmpty()
+          && part.unanswered.writers() == 1) {
+        passage.takeShortcut(conversation, delta, tokenKey);
+      }
     } else if (dropped.size() < MOST_WAITING_WRITERS) {
       dropped.merge(writer, delta.number(), Math::min);
       routes.await(connection);

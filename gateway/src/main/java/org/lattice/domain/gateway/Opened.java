@@ -64,6 +64,10 @@ final class Opened extends Chain.Link<Opened> {
     return part != null && viewer == number;
   }
 
+  boolean isAdmittedAt(Part at) {
+    return isAdmitted && at.equals(part);
+  }
+
   int wantedBytes() {
     return wantedBytes;
   }

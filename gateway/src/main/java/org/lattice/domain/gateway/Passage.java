@@ -7,13 +7,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Names;
 import org.lattice.domain.passage.InwardItems;
 import org.lattice.domain.passage.Outlet;
 import org.lattice.domain.passage.OutwardItems;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.passage.Tunnel;
+import org.lattice.domain.proto.PassageProto.Shortcut;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Chain;
@@ -33,6 +37,8 @@ final class Passage {
 
   /** Another copy is looked for. Turning to one costs each viewer a resume, so this is longer. */
   private static final long SILENT_NANOS = 500 * MILLI;
+
+  private static final int KEYSTROKE_BYTES = 512;
 
   private static final Chain<Opened> NOBODY = new Chain<>();
 
@@ -60,6 +66,7 @@ final class Passage {
   private long soundSinceNanos;
   private long followedNanos;
   private long accountsIndex;
+  private OptionalInt shortcutNode = OptionalInt.empty();
 
   Passage(Routes routes, int shard, Outlet<ToShard> out, @Nullable Tunnel tunnel) {
     this.routes = routes;
@@ -159,6 +166,25 @@ final class Passage {
     }
   }
 
+  /**
+   * Shows the shard's leader a delta that is on its way to this copy, if that saves a hop. The
+   * leader can then send it to its host sooner. See journal/a-keystrokes-hops.md.
+   */
+  void takeShortcut(String conversation, Delta delta, ByteString tokenKey) {
+    if (tunnel != null
+        && shortcutNode.isPresent()
+        && delta.bytes().size() <= KEYSTROKE_BYTES
+        && !Names.hostOf(conversation).equals(routes.gateway().settings().domain())) {
+      tunnel.noteBeside(
+          shortcutNode.getAsInt(),
+          Shortcut.newBuilder()
+              .setConversation(conversation)
+              .setDelta(delta.bytes())
+              .setTokenKey(tokenKey)
+              .build());
+    }
+  }
+
   void add(Part part) {
     parts.put(part.number, part);
   }
@@ -219,6 +245,7 @@ final class Passage {
         long now = nanos();
         soundSinceNanos = isSound(now) ? soundSinceNanos : now;
         givesSigns = true;
+        shortcutNode = alive.shortcutNode();
         signNanos = now;
         followedNanos = alive.leads() ? followedNanos : now;
       }

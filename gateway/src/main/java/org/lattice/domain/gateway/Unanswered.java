@@ -15,6 +15,10 @@ final class Unanswered {
     numbers.computeIfAbsent(writer, _ -> new TreeSet<>()).add(number);
   }
 
+  int writers() {
+    return numbers.size();
+  }
+
   void answered(ServerMessage answer) {
     switch (answer.getKindCase()) {
       case SAVED -> {

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.ledger.Stored;
@@ -89,6 +90,7 @@ public final class OutwardItems implements Outlet<ToGateway> {
       case ToGateway.Alive alive -> {
         large = ByteString.EMPTY;
         out.setAliveAndLeads(alive.leads());
+        alive.shortcutNode().ifPresent(out::setShortcutNode);
       }
       case ToGateway.Joined joined ->
           out.getJoinedBuilder()
@@ -189,7 +191,9 @@ public final class OutwardItems implements Outlet<ToGateway> {
         case LIVE -> new ToGateway.Live(session, in.getConversation(), in.getViewer());
         case ALIVE_AND_LEADS -> {
           large = ByteString.EMPTY;
-          yield new ToGateway.Alive(in.getAliveAndLeads());
+          yield new ToGateway.Alive(
+              in.getAliveAndLeads(),
+              in.hasShortcutNode() ? OptionalInt.of(in.getShortcutNode()) : OptionalInt.empty());
         }
         case JOINED ->
             new ToGateway.Joined(

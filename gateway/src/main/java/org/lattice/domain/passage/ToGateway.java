@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalInt;
 import org.lattice.domain.inbox.NewsMark;
 import org.lattice.domain.inbox.Notice;
 import org.lattice.domain.shard.KeyRange;
@@ -29,8 +30,12 @@ public sealed interface ToGateway {
     }
   }
 
-  /** From a shard on another thread, again and again: that thread is not stuck. */
-  record Alive(boolean leads) implements ToGateway {}
+  /**
+   * From a shard on another thread, again and again: that thread is not stuck.
+   *
+   * @param shortcutNode another node, whose copy leads and takes shortcuts
+   */
+  record Alive(boolean leads, OptionalInt shortcutNode) implements ToGateway {}
 
   /** This copy may soon stop serving. */
   record SeemsCutOff() implements ToGateway {

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.lattice.domain.proto.PassageProto.TunnelPacket;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Mesh;
 import org.lattice.platform.Slack;
 
 /**
@@ -94,6 +95,11 @@ public final class Tunnel {
       unsentBytes += ITEM_BYTES + item.getSerializedSize();
       flushSoon();
     }
+  }
+
+  /** A note to the same part of another node, outside any tunnel. It may be lost. */
+  public void noteBeside(int node, MessageLite note) {
+    tunnels.note(Mesh.address(node, Mesh.partOf(address)), note.toByteString());
   }
 
   /** Its items have time to spare, so a busy thread may gather those of several turns. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,13 +117,13 @@ final class GatewayTest implements ClientLink {
 
   @Test
   void noHeartbeatHidesAShardWhoseThreadIsStuck() {
-    tell(new ToGateway.Alive(false));
+    tell(new ToGateway.Alive(false, OptionalInt.empty()));
     scheduler.runFor(ofSeconds(1));
     frames.clear();
     scheduler.runFor(ofSeconds(10));
     assertThat(frames).isEmpty();
 
-    tell(new ToGateway.Alive(false));
+    tell(new ToGateway.Alive(false, OptionalInt.empty()));
     scheduler.runFor(ofMillis(100));
     assertThat(frames).isNotEmpty();
   }

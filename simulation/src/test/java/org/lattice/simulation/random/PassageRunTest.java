@@ -13,11 +13,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.document.Names;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.protocol.proto.ClientProto;
@@ -59,10 +61,21 @@ class PassageRunTest {
     return LongStream.range(first, first + Long.getLong("seeds", 20));
   }
 
+  static LongStream someSeeds() {
+    return seeds().filter(seed -> seed % 4 == 0);
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void everyPromiseIsKept(long seed) {
-    new Run(seed).play();
+    new Run(seed, ALICE).play();
+  }
+
+  /** The busy conversations are another domain's, so their keystrokes take shortcuts. */
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void soIsEveryPromiseOfAFollower(long seed) {
+    new Run(seed, "bob@b.test").play();
   }
 
   private static final class Run {
@@ -77,9 +90,11 @@ class PassageRunTest {
     /** Each changes once, so no later news can make up for its own. */
     private final Queue<OpenConversation> quiet = new ArrayDeque<>();
 
-    Run(long seed) {
+    Run(long seed, String busyHost) {
       dice = new Dice(new SplittableRandom(seed).split());
-      federation = Federation.of(seed, NAME);
+      federation =
+          Federation.of(
+              seed, Stream.of(NAME, Names.domainOf(busyHost)).distinct().toArray(String[]::new));
       Trace trace =
           Boolean.getBoolean("trace")
               ? line -> System.out.println(federation.scheduler().nanos() / 1e9 + " " + line.get())
@@ -96,8 +111,11 @@ class PassageRunTest {
       federation.runFor(Duration.ofSeconds(3));
       User alice = federation.user(ALICE);
       IntStream.range(0, STEPS).forEach(i -> quiet.add(alice.create("quiet" + i, ">", people)));
+      User creator = busyHost.equals(ALICE) ? alice : federation.user(busyHost);
       List<String> ids =
-          IntStream.range(0, 6).mapToObj(i -> alice.create("busy" + i, ">", people).id()).toList();
+          IntStream.range(0, 6)
+              .mapToObj(i -> creator.create("busy" + i, ">", people).id())
+              .toList();
       for (String address : people) {
         Watcher watcher = new Watcher(address);
         User user = federation.user(address, watchers.size() % NODES, watcher);
@@ -107,7 +125,7 @@ class PassageRunTest {
         }
         watchers.add(watcher);
       }
-      busy.add(federation.user(ALICE).open(ids.getFirst()));
+      busy.add(federation.user(busyHost).open(ids.getFirst()));
       nemesis =
           new Nemesis(
               new World(federation, checker, dice, new Tally(), trace),
