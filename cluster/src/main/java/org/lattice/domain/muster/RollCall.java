@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.AccountFeed;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.proto.MusterProto.Mustered;
@@ -150,7 +150,7 @@ final class RollCall implements Muster.Side {
   private Ruling ruling() {
     Ruling.Builder ruling = Ruling.newBuilder().setSetup(Epochs.setup(store));
     boolean mustered = parts.leadership().leader() != null;
-    if (mustered && ruling.getSetup() != 0 && !EndedRoles.areBeingLogged(ledger)) {
+    if (mustered && ruling.getSetup() != 0 && !Restores.areWithdrawing(ledger)) {
       ruling
           .setFeed(Math.max(ruling.getSetup(), AccountFeed.name(store)))
           .setAccountsThrough(AccountFeed.through(store))

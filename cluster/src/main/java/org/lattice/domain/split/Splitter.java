@@ -11,9 +11,9 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.PendingCalls;
-import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -140,7 +140,7 @@ public final class Splitter implements Feature {
     }
     if (ledger.keys().to() <= split.getKey()) {
       answers.accept(Nothing.getDefaultInstance());
-    } else if (!EndedRoles.areBeingLogged(ledger)) {
+    } else if (!Restores.areWithdrawing(ledger)) {
       leadership.send(Command.newBuilder().setSplit(split).build());
     }
   }

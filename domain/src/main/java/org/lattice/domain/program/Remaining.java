@@ -15,6 +15,7 @@ import org.lattice.domain.host.Lowerings;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 
 /** A conversation's people, less the access that this domain knows to be ending. */
 final class Remaining {
@@ -26,7 +27,7 @@ final class Remaining {
 
   static Map<String, Role> in(Ledger ledger, Conversation document) {
     ConversationCopy copy = ledger.conversation(document.id());
-    if (copy.hosted() && EndedRoles.areBeingLogged(ledger)) {
+    if (copy.hosted() && Restores.areWithdrawing(ledger)) {
       throw new UnavailableException("the server is finding out whose access a restore gave back");
     }
     Remaining left = new Remaining(document);

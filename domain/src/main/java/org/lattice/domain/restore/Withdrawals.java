@@ -22,6 +22,7 @@ import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
@@ -174,7 +175,7 @@ public final class Withdrawals {
     }
     if (!services.equals(settled)
         && left.isEmpty()
-        && !EndedRoles.areBeingLogged(services.ledger())
+        && !Restores.areWithdrawing(services.ledger())
         && !EndedRoles.areDue(services.ledger())) {
       settled = services;
     }

@@ -8,7 +8,6 @@ import org.lattice.document.Delta;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.Roster;
-import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -64,7 +63,7 @@ record Declines(Ledger ledger, Consumer<Command> leader, CurrentCopies current) 
       return true;
     }
     if (inHindsight) {
-      if (EndedRoles.areBeingLogged(ledger) || (copy.hosted() && ledger.isRecovering())) {
+      if (Restores.areWithdrawing(ledger) || (copy.hosted() && ledger.isRecovering())) {
         return true;
       }
       if (!wasBlocked(copy, address, invitation)) {

@@ -30,6 +30,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -57,7 +58,8 @@ public final class EndedRoles implements Ledger.Listener {
     this.term = term;
     this.time = time;
     this.next = new Alarm(term.loop(), this::propose);
-    this.waiting = areBeingLogged(term.ledger()) || nextConversation(term.ledger()) != null;
+    this.waiting =
+        Restores.areWithdrawing(term.ledger()) || nextConversation(term.ledger()) != null;
     if (waiting) {
       next.after(0);
     }
@@ -74,11 +76,6 @@ public final class EndedRoles implements Ledger.Listener {
   /** Whether some are left that wait for nothing but the leader. */
   public static boolean areDue(Ledger ledger) {
     return !ledger.isRecovering() && nextConversation(ledger) != null;
-  }
-
-  /** Whether some restored node may yet have more. */
-  public static boolean areBeingLogged(Ledger ledger) {
-    return ledger.store().get(Keys.WITHDRAWING.of()) != null;
   }
 
   /** Visits each address that is yet to be lowered there, and its role. That is null for none. */
@@ -105,7 +102,7 @@ public final class EndedRoles implements Ledger.Listener {
   }
 
   private void propose() {
-    if (proposed || term.ledger().isRecovering() || areBeingLogged(term.ledger())) {
+    if (proposed || term.ledger().isRecovering() || Restores.areWithdrawing(term.ledger())) {
       return;
     }
     String id = nextConversation(term.ledger());

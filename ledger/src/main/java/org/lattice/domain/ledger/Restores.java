@@ -37,6 +37,11 @@ public final class Restores {
     return index / Position.RESTORE_GAP;
   }
 
+  /** Whether some restored node may yet log more access that had ended since the backup. */
+  public static boolean areWithdrawing(Ledger ledger) {
+    return ledger.store().get(Keys.WITHDRAWING.of()) != null;
+  }
+
   void open() {
     byte[] row = store.get(Keys.RESTORED.of());
     sinceIndex = row == null ? NEVER : index(row);
