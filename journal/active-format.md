@@ -38,3 +38,13 @@ It repeats a question until the asker has what it wants, and has no errors of it
 - [system-tests](system-tests.md) has the test beside real 0.3.0 nodes. Under its light load the longest wait in any step was 0.35 s. It has not been timed under the everyday load.
 - A new domain begins at format 4, so one that is first started with both releases loses its old node at once. Beginning at 3 and finishing by itself would have made every new domain's first seconds an upgrade.
 - A restore by 0.4.0 raises the format, since 0.3.0 cannot honour a locked account ([access-after-a-restore](access-after-a-restore.md)).
+
+## What 0.6.0 dropped
+
+A release runs only beside the one before it. So rebuilding by dumps went, and the two older question protocols are no longer sent. They are still read, since 0.5.0 sends them.
+
+About 35 gates for formats 4 and 5 remain. A domain on 0.5.0 may never have finished an earlier upgrade, so they can go only once a new leader raises the format to 5 by itself. That was not done, for three reasons:
+
+- `Muster` and `Kinship` tell the folders that a restore by 0.3.0 left from a domain's own by the root shard still having format 3. A raise by itself must wait for that judgement.
+- Tests such as `ForgottenFilesTest` and `UpgradedGroupsTest` make 0.4.0's data by running today's code behind those gates. They need frozen data first.
+- Many system cases go back to 0.3.0 or 0.4.0 after running this release.

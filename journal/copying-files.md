@@ -29,7 +29,7 @@ Files were first rejected because they copy damage unread and cannot be simulate
 so slices need no checksums. It names a bad file to the donor, which checks its own and repairs itself. The donor also opens each checkpoint before it offers it, which shows a damaged manifest.
 The simulated store cuts its rows into files at keys chosen by hash, so unchanged ranges stay the same files. Unlike real ones, those of two siblings can match.
 
-Dumps remain for backups, and `RowFetch` and `RowSupply` for siblings on 0.3.0. A request says that it takes files, which 0.3.0 ignores, so no format gates it.
+Dumps remain for backups. Until 0.6.0 they also went to siblings on 0.3.0. A request says that it takes files, which 0.3.0 ignores, so no format gates it.
 The choice of donor, and the decision to give up a log, are shared.
 
 | Planted bug | Caught by |

@@ -87,7 +87,7 @@ A follower that has gone back to 0.5.0 itself can still say so, in the moment be
 **A stopped copy fetched its raise again and again.** Each time it became its host's `LatestChange`. A stopped one can show nothing about a rollback, so the follower compared everything, and began the link anew 5 s later, by when the raise had come again.
 It needed the raise to be the latest change at a restart, which in the case depended on whether a position had been stored in the last second. `Appender` now leaves a raise at which the copy is stopped.
 0.5.0 goes round the same circle, which showed in one of eleven further runs, and ends it at the host's next change. A host cannot stop that: the want for a raise that was cut is the same as the want for one that was lost.
-So while the old domain runs 0.5.0, the case answers each 503 with a change elsewhere, and must then get 404. This release gets no such help.
+So while the old domain runs 0.5.0, the case answers each 503 with a change elsewhere, and must then get 404. This release gets no such help. It was then right in twelve of twelve runs, two at a time on eight overloaded cores.
 A host whose latest change breaks a rule can keep that circle going too, for as long as someone reads that conversation. It harms only the copies of that host.
 
 `LevelsTest.aCopyThatIsLeftBehindKeepsNoOtherInDoubt` tells both stories.

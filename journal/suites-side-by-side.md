@@ -26,7 +26,19 @@ A suite runs as a job of its own, and not as the condition of an `if`: there Bas
 **The first whole run** stopped at a compiler's warning, which Maven's `-q` had hidden. On 32 busy cores it had by then taken 29 s to lint, 90 s for the web app, and 220 s for two earlier releases, which a checkout builds only once.
 The second stopped at one long line of Python, before any suite of Java had run. Now only a failed build ends the first stage.
 
-## Not yet measured
+## Where the time goes
 
-The mechanics were tried on eight busy cores, with a few tests of each kind and one suite that had to fail. The whole has not been timed, nor has `./lattice check`.
-Six cores for a suite, and their order, are guesses. The times that the script prints should set both.
+One whole run on 32 cores took 21.5 minutes, against a goal of 15. Five suites at once had made tests fail, so three run.
+
+| Stage | Suites, in seconds |
+|---|---|
+| The first, 310 s | Compiling 310, earlier releases 230, the web app 106, lint 32 |
+| The second, 978 s | Browser 673, `simulation` 673, `node` 636, `cli` 257, `load` 244, system 191, libraries 94, clients 39 |
+
+The second stage is within 5% of its suites' sum over three, so no other order helps. Nor does splitting `RestoredAccessTest`: it takes 477 s, but `node`'s classes take 2,345 s over four forks, which is 586.
+The goal needs about a third less work in the three long suites, or a fourth suite at once.
+
+Compiling is one chain of modules, with ErrorProne in each. Compiling inside Maven's own JVM, so that the JIT warms once, took 14.2 minutes and 786 CPU-seconds beside a forked build that took 15.7, both on the same eight starved cores. That shows no gain, and was not kept.
+Not tried: building without ErrorProne, which plain javac does in 30 s, and linting beside the second stage. It could save about three minutes.
+
+`./lattice check` has only been run on those starved cores, so its time on a free machine is not known. It cannot be under the five minutes that compiling takes.
