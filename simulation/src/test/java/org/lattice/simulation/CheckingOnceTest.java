@@ -18,8 +18,7 @@ class CheckingOnceTest extends Story {
   private static final int BLOCKS = 3;
 
   private final OpenConversation atAlice = startPad(BOB, CAROL);
-  private final OpenConversation atBob =
-      federation.user(BOB, afterLeader(B, 1).number(), checker.client(BOB)).open(PAD);
+  private final OpenConversation atBob = openAsBob();
 
   @BeforeEach
   void settle() {
@@ -70,6 +69,17 @@ class CheckingOnceTest extends Story {
     crowd.forEach(this::awaitSaved);
 
     assertThat(checks(afterLeader(B, 2)) - before).isLessThan(BLOCKS * CROWD / 2);
+  }
+
+  /** A leader with spare cores would check all that is watched, and node 1 has some. */
+  private OpenConversation openAsBob() {
+    for (String domain : List.of(B, C)) {
+      while (federation.domain(domain).leader().number() == 1) {
+        federation.domain(domain).leader().replica().stepDown();
+        federation.runFor(ofSeconds(3));
+      }
+    }
+    return federation.user(BOB, afterLeader(B, 1).number(), checker.client(BOB)).open(PAD);
   }
 
   private void typeBurst() {
