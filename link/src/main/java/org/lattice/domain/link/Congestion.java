@@ -21,6 +21,7 @@ final class Congestion {
   private static final long GROWN_NANOS = 200 * MILLI;
 
   private static final int LASTING_FRAMES = 16;
+  private static final int STANDING_FRAMES = 3;
 
   /** A step in the delay that then stays level for this long is a longer path. */
   private static final long PATH_NANOS = 4 * SECOND;
@@ -49,6 +50,11 @@ final class Congestion {
   /** It stays so for a while after the queue has gone, and longer each time that it returns. */
   boolean isCongested(long now) {
     return heldUntilNanos - now > 0;
+  }
+
+  /** Whether it is congested, and the queue still stands. */
+  boolean isFull(long now) {
+    return isCongested(now) && queuedFrames >= STANDING_FRAMES;
   }
 
   /** Delays now count from another origin. */

@@ -24,6 +24,8 @@ final class Delays {
 
   private static final long SLOWEST_EXTRA_NANOS = 200 * MILLI;
 
+  private static final long UNQUEUED_RISE_NANOS = 20 * MICRO;
+
   private static final int NONE = Integer.MAX_VALUE;
 
   private final LoopLateness lateness;
@@ -31,6 +33,7 @@ final class Delays {
   private long roundTrip = UNMEASURED_NANOS;
   private long variation = UNMEASURED_NANOS / 4;
 
+  private long unqueued = NEVER;
   private long quickestBefore = NEVER;
   private long quickestNow = NEVER;
 
@@ -59,6 +62,11 @@ final class Delays {
 
   long roundTripNanos() {
     return roundTrip;
+  }
+
+  /** The round trip without a queue. It rises so slowly that one which stands is not taken in. */
+  long unqueuedNanos() {
+    return Math.min(unqueued, roundTrip);
   }
 
   /** When an answer that takes the peer a log round or two is overdue. */
@@ -147,6 +155,7 @@ final class Delays {
 
   private void sample(long nanos) {
     quickestNow = Math.min(quickestNow, nanos);
+    unqueued = Math.min(nanos, unqueued + UNQUEUED_RISE_NANOS);
     if (!measured || 4 * nanos + SUDDEN_FALL_NANOS < roundTrip) {
       measured = true;
       roundTrip = nanos;

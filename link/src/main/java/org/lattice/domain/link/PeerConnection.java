@@ -46,6 +46,7 @@ final class PeerConnection {
   private final Delays delays;
   private final Patience patience;
   private final Losses losses = new Losses();
+  private final LiveWindow window;
   private final Routes routes;
   private final Alarm acknowledge;
   private final Alarm reportGap;
@@ -95,6 +96,7 @@ final class PeerConnection {
     this.patience = patience;
     this.routes = routes;
     this.heardNanos = loop.nanos();
+    this.window = new LiveWindow(delays, heardNanos);
     this.progressNanos = heardNanos;
     this.mainCheckedNanos = heardNanos;
     patience.connected(heardNanos);
@@ -120,11 +122,13 @@ final class PeerConnection {
   }
 
   boolean hasRoom(Traffic traffic, int pendingBytes) {
-    return sent.hasRoom(traffic, pendingBytes);
+    return sent.hasRoom(traffic, pendingBytes) 
+        && (traffic != Traffic.LIVE || window.admits(sent.liveBytes(), loop.nanos()));
   }
 
   long creditBytes(Traffic traffic) {
-    return sent.creditBytes(traffic);
+    long credit = sent.creditBytes(traffic);
+    return traffic == Traffic.LIVE ? Math.min(credit, window.bytes(loop.nanos())) : credit;
   }
 
   /** Whether the peer makes this end keep more than any honest one would. */
@@ -205,11 +209,13 @@ final class PeerConnection {
       copies = 3;
     }
     long unspreadBefore = sent.unspreadArrived();
+    long liveBefore = sent.liveBytes();
     if (sent.acknowledge(header)) {
       patience.answered(now - progressNanos, now);
       resends = 0;
       progressNanos = now;
     }
+    window.heard(liveBefore - sent.liveBytes(), header.getFull(), now);
     if (sent.unspreadArrived() > unspreadBefore) {
       routes.arrived(now);
       mainProbed = false;
@@ -262,7 +268,7 @@ final class PeerConnection {
     received.stamp(header, delays.roundTripNanos(), congested, now);
     // However clean the link, one copy would not survive the loss of its relay.
     int wanted = Math.max(losses.wantedCopies(), routes.areSeveral() ? 2 : 1);
-    header.setWantedCopies(overloaded || congested ? 1 : wanted);
+    header.setWantedCopies(overloaded || congested ? 1 : wanted).setFull(routes.isFull(now));
     acknowledge.clear();
   }
 
@@ -270,10 +276,16 @@ final class PeerConnection {
   private void repair(List<Sent> overtaken, long now) {
     boolean inDoubt = false;
     boolean relied = !overtaken.isEmpty() && routes.reliesOnBoth(now);
+    // Repairs go first, but a full link would only drop more than its window of them.
+    long room = window.bytes(now);
+    room -= window.isBounded(now) && !overtaken.isEmpty() ? sent.liveBytesUnderWay() : 0;
     for (Sent packet : overtaken) {
       if (sent.mayBeQueueing(packet)) {
         inDoubt = true;
-      } else {
+      } else if (packet.traffic != Traffic.LIVE) {
+        sendAgain(packet);
+      } else if (room > 0) {
+        room -= packet.packet.size();
         sendAgain(packet);
       }
     }
@@ -317,7 +329,8 @@ final class PeerConnection {
     packet.ambiguous = routes.hasChoice();
     boolean small =
         packet.packet.size() <= (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4);
-    transmit(packet, small ? Math.max(2, copies) : 0, true, small);
+    int times = window.isBounded(loop.nanos()) ? 1 : Math.max(2, copies);
+    transmit(packet, small ? times : 0, true, small);
   }
 
   /**
@@ -399,7 +412,7 @@ final class PeerConnection {
   private void resendOldest(long nextNanos) {
     routes.tryAll(loop.nanos());
     // A peer that keeps not answering is sent ever less.
-    int left = RESENT_BYTES >> Math.min(resends / 2, 2);
+    int left = RESENT_BYTES >> (window.isBounded(loop.nanos()) ? 3 : Math.min(resends / 2, 2));
     for (Sent packet : List.copyOf(sent.all())) {
       left -= Math.max(packet.packet.size(), RESENT_BYTES / 16);
       if (left >= 0) {

@@ -132,6 +132,10 @@ final class Routes {
     return quickest.congestion.isCongested(now);
   }
 
+  boolean isFull(long now) {
+    return quickest.congestion.isFull(now);
+  }
+
   /** Whether other relays have brought so much first that this one's known delay is stale. */
   boolean wasOutrun(int relay, long now) {
     return !routes[relay].equals(lastFirst) && now - routes[relay].firstNanos > OUTRUN_NANOS;

@@ -20,6 +20,7 @@ final class SentPackets {
   private long lastNumber;
   private long pacedArrived;
   private long bytes;
+  private long liveBytes;
   private final long[] spent = new long[Credit.KINDS];
   private final long[] credits = new long[Credit.KINDS];
   private @Nullable Sent lastSentOfArrived;
@@ -75,6 +76,7 @@ final class SentPackets {
     Sent sent = new Sent(++lastNumber, packet, traffic);
     unacknowledged.add(sent);
     bytes += packet.size();
+    liveBytes += traffic == Traffic.LIVE ? packet.size() : 0;
     spent[traffic.getNumber()] += packet.size();
     return sent;
   }
@@ -126,6 +128,18 @@ final class SentPackets {
     return unacknowledged;
   }
 
+  long liveBytes() {
+    return liveBytes;
+  }
+
+  /** Of those, what is not known to be lost, since nothing that was sent later has arrived. */
+  long liveBytesUnderWay() {
+    return unacknowledged.stream()
+        .filter(sent -> sent.traffic == Traffic.LIVE && isAfter(sent, lastSentOfArrived))
+        .mapToLong(sent -> sent.packet.size())
+        .sum();
+  }
+
   long pacedArrived() {
     return pacedArrived;
   }
@@ -137,6 +151,7 @@ final class SentPackets {
   private void arrived(Sent sent) {
     pacedArrived += sent.traffic == Traffic.LIVE ? 0 : (long) sent.copies * sent.packet.size();
     bytes -= sent.packet.size();
+    liveBytes -= sent.traffic == Traffic.LIVE ? sent.packet.size() : 0;
     if (isAfter(sent, lastSentOfArrived)) {
       lastSentOfArrived = sent;
     }
