@@ -4,9 +4,9 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 /**
- * How many live bytes may be under way, once the peer says that a queue stands on the link. They are
- * not paced, so nothing else bounds that queue. What must wait is joined at the sender, where it
- * shrinks. See journal/a-full-link.md.
+ * How many live bytes may be under way, once the peer says that a queue stands on the link. They
+ * are not paced, so nothing else bounds that queue. What must wait is joined at the sender, where
+ * it shrinks. See journal/a-full-link.md.
  */
 final class LiveWindow {
   /** The queue that it allows for, besides a packet. */

@@ -122,7 +122,7 @@ final class PeerConnection {
   }
 
   boolean hasRoom(Traffic traffic, int pendingBytes) {
-    return sent.hasRoom(traffic, pendingBytes) 
+    return sent.hasRoom(traffic, pendingBytes)
         && (traffic != Traffic.LIVE || window.admits(sent.liveBytes(), loop.nanos()));
   }
 
