@@ -54,7 +54,35 @@ At 2 Mbit/s the relay drops most frames, each loss is repaired in two copies, an
 [earned-repairs.patch](../benchmarks/variants/earned-repairs.patch) lets arrivals earn repairs. With one for each, a link that had recovered repaired no faster than while it was full, and failed to deliver
 its losses within 3 s. With two it did, but the reader was as far behind as without the rule. So it saves frames and, as built, no time.
 
+## A window by delay: chosen
+
+The receiver already noticed a standing queue, to ask for one copy. It now says so, and the sender then keeps unacknowledged only what arrives in a round trip without the queue, and 30 ms more (`LiveWindow`).
+What waits is joined in the feed, where it shrinks. Repairs go first, in one copy, and within the same window. So nothing is dropped once the first queue has drained.
+
+The simulation above, with one more typist in a small conversation of the same host. The limit comes at once, and holds for 12 s. One seed; ranges are of the last six seconds, in ms.
+
+| Mbit/s | | The crowd's reader is behind by | The other typist's longest wait | Sent again | Normal again after the limit |
+|---|---|---|---|---|---|
+| 8 | Before | 102-1,282, and up to 2,604 earlier | 100-1,270, and 3,080 earlier | 51 | At once |
+| | **Window** | 96-278, from the second second | 150-320 | 55 | At once |
+| 4 | Before | 4,562-7,742 | Almost nothing arrived | 33,286 | Over 4 s |
+| | **Window** | 260-486 | 430-630 | 75 | At once |
+| 2 | Before | 6,486-11,464 | Nothing arrived | 47,066 | Over 4 s |
+| | **Window** | 256-2,778 | 1,040-7,940 | 839 | 3 s |
+
+At 8 Mbit/s the old code ended better. After eight bad seconds the crowd had fallen to paced packets, whose queue is 8 ms, and typists had their 100 ms. The window keeps a queue of some 60.
+
+| Also tried | Outcome |
+|---|---|
+| A queue of 60 ms, or 15 | At 8 Mbit/s the other typist had 210-550 and 150-410. At 4 they were alike. |
+| Lowering the credit instead | Not built. A grant cannot be taken back, and idle peers hold 2 MB between them. |
+| Calling the link thin, so that a crowd is paced | No change, since the pace was far above what counts as thin. |
+| The sender asks for `gather_ms` if 128 ms of queue stand in spite of the window | At 2 Mbit/s the reader stayed 2.3-5 s behind, where it fell behind without end. Nothing at 4. Left out: a stalled machine looks the same, and typists would be throttled. |
+| Counting each packet against the window | Alike in the simulation. But a delay that is not ours would shrink it to 512 bytes a round trip, so all that waits goes together when there is any room. |
+
 ## Still open
 
-A link with a twelfth of the room still carries almost nothing useful. Each peer may have 48 KB of live packets under way however slow the link is, and a feed gathers for at most 58 ms.
-A live window for all of a sender's links together, set by delay, would bound the queue.
+- With a twelfth of the room even joined keystrokes do not fit. The crowd falls to a pace that has collapsed, and only gathering at the clients would help.
+- A sudden limit still overfills the relay before the first word of it returns. At 4 Mbit/s that takes six seconds to drain.
+- A split host's shards send 32 KiB each before they ask their home for room, so they join less.
+- A peer on 0.5.0 never says that its link is full, and does not heed it.
