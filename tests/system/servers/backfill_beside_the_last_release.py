@@ -8,7 +8,6 @@ Tags: quick
 """
 
 import re
-import time
 
 import links
 from rig import LAST_RELEASE, Domain, Rig, call, each, lattice, main, need, release, within
@@ -29,6 +28,13 @@ def is_caught_up(domain: Domain) -> bool:
     return len(peers) == 2 and all(peer["settled"] and peer["reachable"] for peer in peers)
 
 
+def store_and_restart(rig: Rig, domain: Domain) -> None:
+    """Bundles hold only what is stored, which a backup sees to. A restart ends the connections."""
+    domain.nodes[0].cli("backup", rig.folder / f"{domain.name}.backup")
+    domain.stop()
+    domain.start()
+
+
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
     domains = alpha, beta, rig.domain("old.test", 1, OLD)
@@ -41,20 +47,18 @@ def story(rig: Rig) -> str | None:
 
     for domain in domains:
         links.cut(rig, domain)
-    time.sleep(15)  # The connections end.
     texts = [f"post {n} 会议" for n in range(POSTS)]
     for host, pad in pads:
         for text in texts:
             host.post("ann", pad, text)
-    time.sleep(15)  # The posts are stored.
-    before = [bundled(alpha), bundled(beta)]
+    each(lambda domain: store_and_restart(rig, domain), domains)
     for domain in domains:
         links.mend(rig, domain)
 
     if not within(90, lambda: all(map(is_caught_up, domains))):
         return "they do not catch up"
-    for host, earlier in zip((alpha, beta), before):
-        if not 0 < (sent := bundled(host) - earlier) <= PADS * POSTS:
+    for host in alpha, beta:
+        if not 0 < (sent := bundled(host)) <= PADS * POSTS:
             return f"{host.name} bundled {sent} entries, and only one peer should have asked"
     for domain in domains:
         for _, pad in pads:
