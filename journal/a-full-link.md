@@ -70,7 +70,7 @@ The simulation above, with one more typist in a small conversation of the same h
 | 2 | Before | 6,486-11,464 | Nothing arrived | 47,066 | Over 4 s |
 | | **Window** | 256-2,778 | 1,040-7,940 | 839 | 3 s |
 
-At 8 Mbit/s the old code ended better. After eight bad seconds the crowd had fallen to paced packets, whose queue is 8 ms, and typists had their 100 ms. The window keeps a queue of some 60.
+`FullLinkTest`, which has no other typist, once saw 926 ms at 4 Mbit/s. At 8 the old code ended better. After eight bad seconds the crowd had fallen to paced packets, whose queue is 8 ms, and typists had their 100 ms. The window keeps a queue of some 60.
 
 | Also tried | Outcome |
 |---|---|

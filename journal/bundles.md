@@ -65,6 +65,7 @@ A stall can pass for a queue, so that lasts 2 s at first. It lasts 8 s and then 
 
 While anyone types, all bulk also raises the pace by 20% in a round trip, where other traffic starts with 60%. In `BulkBesideTypingTest`'s backfill at 3 Mbit/s, the p99 of twelve seeds was 175-605 ms before bundles,
 170-280 with them (six at 250 or more), and 170-300 with this rule (one).
+Other changes of timing made that 170-535 (four). The queue was reported for 650 ms before the pace believed it, since 21 KB packets make it dip as stalls do. So below 640 KB/s such bulk now takes any lasting delay for a queue: 170-220.
 
 A quarter took 104 s, in a run that was spoilt as below. The waits that remain are the pace's probes. For five seconds after a peer returns, what is urgent for it earns bulk no turn. That was not timed by itself.
 

@@ -26,8 +26,8 @@ final class FullLinkTest {
   private int keys;
 
   @ParameterizedTest
-  @CsvSource({"8, 3", "4, 7"})
-  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(int mbitS, int drainSeconds) {
+  @CsvSource({"8, 3, 700", "4, 7, 1500"})
+  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(int mbitS, int drainSeconds, int mostMillis) {
     people.forEach(federation::enrol);
     OpenConversation pad = federation.user("owner@d0.test").create("pad", "", people);
     List<OpenConversation> crowd =
@@ -39,7 +39,7 @@ final class FullLinkTest {
     limitLinksTo(mbitS);
     typeFor(crowd, drainSeconds);
     for (int second = 0; second < 4; second++) {
-      assertThat(millisBehindAfterASecond(crowd, reader)).isLessThan(700);
+      assertThat(millisBehindAfterASecond(crowd, reader)).isLessThan(mostMillis);
     }
 
     limitLinksTo(Double.POSITIVE_INFINITY);

@@ -66,6 +66,7 @@ final class HistoryFeed {
   private static final int ANNOUNCED_BYTES = 128 << 10;
 
   private static final int CONVERSATIONS_PER_PACKET = 128;
+  private static final int BRIEF_VERSIONS = 32;
   private static final int READ_TOGETHER = 16;
 
   private final Loop loop;
@@ -382,7 +383,8 @@ final class HistoryFeed {
     if (segment == null
         || (segment.entryBytes() > LIVE_SEGMENT_BYTES && !isTyped(entry))
         || segment.end() > readable(copy, link)) {
-      move(entry, Urgency.URGENT, false);
+      entry.brief = entry.want != null && readable(copy, link) - entry.sent <= BRIEF_VERSIONS;
+      move(entry, Urgency.URGENT, entry.brief);
       return 0;
     }
     packet.addSegments(segment.bytes());
@@ -422,10 +424,11 @@ final class HistoryFeed {
    */
   private void endTurn(Unsent entry, SequencedSet<Unsent> queue) {
     if (!entry.finished) {
+      entry.brief = false;
       queue.addLast(entry);
     }
     if (entry.urgency == Urgency.URGENT) {
-      jumped = !jumped && !asked.isEmpty();
+      jumped = !jumped && !asked.isEmpty() && !queue.getFirst().brief;
       if (jumped) {
         queue.addFirst(asked.getLast());
       }

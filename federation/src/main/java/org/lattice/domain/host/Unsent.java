@@ -25,6 +25,9 @@ final class Unsent {
   @Nullable Want want;
   @Nullable HistoryCursor cursor;
 
+  /** Someone has asked for it, and it lacks so little that it goes before any backlog. */
+  boolean brief;
+
   /** When it joined its queue. */
   long queuedNanos;
 

@@ -41,6 +41,12 @@ final class Pacer {
 
   private static final double ROOM_PER_LIVE_BYTE = 4;
   private static final double TYPING_BYTES_PER_SECOND = 300;
+
+  /**
+   * At a lower pace reports are so few that typists would queue long before stalls are ruled out.
+   */
+  private static final double WARY_BYTES_PER_SECOND = 640 << 10;
+
   private static final double SAFE_SHARE = 0.85;
   private static final double REFUTED_AT = 2.5;
   private static final int CAUTIOUS_ROUND_TRIPS = 120;
@@ -172,7 +178,8 @@ final class Pacer {
     double safeRate = SAFE_SHARE * proven.bytesPerSecond();
     boolean safe = rate < safeRate;
     long patience = safe ? 2 * roundTrip : roundTrip / 2;
-    long excess = standing.reported(queueNanos, tolerated, patience, now);
+    boolean wary = givesWay && rate < WARY_BYTES_PER_SECOND;
+    long excess = standing.reported(queueNanos, tolerated, patience, wary, now);
     boolean limiting = isLimiting(roundTripNanos, now);
     long sinceReport = now - lastReportNanos;
     lastReportNanos = now;

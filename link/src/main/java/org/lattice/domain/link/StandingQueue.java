@@ -44,8 +44,9 @@ final class StandingQueue {
    * Returns by how much a standing queue exceeds what is tolerated, or 0 without evidence of one.
    *
    * @param patienceNanos for how long longer reports must keep coming before they count
+   * @param wary a stall that is taken for a queue would do less harm than the other way round
    */
-  long reported(long queueNanos, long toleratedNanos, long patienceNanos, long now) {
+  long reported(long queueNanos, long toleratedNanos, long patienceNanos, boolean wary, long now) {
     long excess = queueNanos - toleratedNanos;
     long lesser = Math.min(excess, lastExcessNanos);
     // A queue that the pace has made does not shrink before it has been believed.
@@ -75,7 +76,7 @@ final class StandingQueue {
     if (now - sinceNanos >= patienceNanos) {
       evidenceNanos += Math.min(excess, EVIDENCE_NANOS / LEAST_REPORTS);
     }
-    stands |= evidenceNanos >= EVIDENCE_NANOS && !couldBeStalls(now);
+    stands |= evidenceNanos >= EVIDENCE_NANOS && (wary || !couldBeStalls(now));
     return stands ? lesser : 0;
   }
 
