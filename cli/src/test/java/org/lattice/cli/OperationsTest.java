@@ -16,12 +16,20 @@ import org.lattice.platform.local.MachineMemory;
 import org.lattice.protocol.proto.ExportProto;
 
 class OperationsTest extends OperationsFixture {
-  /** On a busy machine a node is rightly called slow for a while. No other problem may show. */
+  /** On a busy machine a node is rightly called slow, for minutes. No other problem may show. */
   private static String statusOnceWell(int node) {
     return await()
         .atMost(User.PATIENCE)
-        .until(() -> on(node, "status"), run -> !run.output().contains(" is slow, "))
-        .succeeds();
+        .until(() -> on(node, "status"), OperationsTest::isWell)
+        .output();
+  }
+
+  private static boolean isWell(Run status) {
+    List<String> problems =
+        status.output().lines().filter(line -> line.matches("node \\d+: .*")).toList();
+    return problems.stream().allMatch(problem -> problem.contains(" is slow, "))
+        && !status.output().contains("different keys")
+        && status.status() == (problems.isEmpty() ? 0 : 3);
   }
 
   /** For half a minute, status reports an edit that waited through another test's outage. */
