@@ -25,8 +25,8 @@ Anything that one entry cannot settle, such as one that has gone, loads the list
 Read marks between a visit's first and last go with the cursor. A message of their own would have needed a new kind between gateway and shard, at which a copy of 0.5.0 throws.
 Their gaps double from 1.5 to 30 s. One that news does not confirm in 15 s is repeated as a call.
 
-After a reconnect a page must load four lists. A crowded node's clients now spread that over four times the crowd's share of an idle promise, up to 32 s. A token with which news would resume
-at another gateway would save those calls altogether, and is the next step if they show.
+After a reconnect a page must load four lists. A crowded node's clients now spread that over four times the crowd's share of an idle promise, up to 32 s. Now they do so only if
+[their news cannot be resumed](what-a-page-costs.md#news-that-goes-on-at-another-node).
 
 ## What a page sends now
 
@@ -38,7 +38,7 @@ Counted in Chromium by `traffic.test.ts`, which `PageTest` mirrors for the imita
 | Reads typing, types or idles | None, but for names, at gaps that grow from 3 s to 10 minutes |
 | Another conversation is typed in | 3 or 4 entries |
 | That one is muted and archived | 1 entry, however long it goes on |
-| Reconnects | 4 |
+| Reconnects | None, or an entry for each conversation that is changing |
 
 Writing the two tests found one drift at once: the imitation went on asking to hear again after a reconnect.
 

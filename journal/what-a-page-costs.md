@@ -34,3 +34,18 @@ Connecting took 80 s. Lists of conversations were answered after 31 s on average
 A turn is an account's, so a flood takes one. It ends after 250 ms, or reads that wait for a host would stop all others.
 
 **A gathered answer's last check of the token** is now at the shard that gathered it. A revocation returns only when every shard has it, so that is as strict as for a call about one conversation.
+
+## News that goes on at another node
+
+A page that reconnected loaded four lists, over a new TLS connection. When one of the giant's nodes fails, that is 12,500 handshakes and 60,000 calls on top of the sockets, and as many again when the clients move back.
+
+| Option | Outcome |
+|---|---|
+| The client says how long ago it last heard, and the new gateway looks back so far | Not built. Nobody knows how late the old gateway's news was, so some could be missed. |
+| A mark in every frame | Not built. It has about 20 bytes for each shard. |
+| **The gateway's places in the shards' logs, every 5 s, in a write that goes anyway** | Chosen (`Bookmark`). Shards could already carry on from such a place, so nothing changes between gateway and shard. |
+
+- Clients of one gateway and second have the same bookmark, and are one question to each shard.
+- Their questions are kept apart from the others'. Otherwise one old or forged bookmark would have every watcher of the gateway told of everything when a copy fails.
+- A bookmark of over 40 s, or of another era, is declined. A shard that has forgotten the place names every conversation of the account, which costs more than the lists. So shards remember 45 s, up to 65,536 changes.
+- What a gateway kept back for `hear_again` is lost with it. The page takes each conversation that it was pacing as changed.

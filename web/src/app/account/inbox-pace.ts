@@ -72,9 +72,11 @@ export class InboxPace {
     }
   }
 
-  /** A new connection tells the next change of every conversation. */
-  reset(): void {
-    for (const id of this.heard.keys()) this.forget(id);
+  /** A new connection tells the next change of all. Returns those of which one may have been kept back. */
+  reset(): string[] {
+    const ids = [...this.heard.keys()];
+    for (const id of ids) this.forget(id);
+    return ids;
   }
 
   private forget(id: string): void {

@@ -30,6 +30,7 @@ import { listUndone } from "./undone";
 
 /** The list is loaded once the socket is up, and also before if that takes longer. */
 const SOCKET_WAIT_MS = 500;
+const CHANGED = { changed: true, personal: false, read: false, held: false, refused: false };
 
 /** Everything that belongs to the account that this tab uses. */
 export class Session {
@@ -47,7 +48,7 @@ export class Session {
   /** Conversations that were left with unsaved edits, and how to stop watching each. */
   private readonly draining = new Map<Conversation, () => void>();
   private readonly leftEdits: LeftEdits;
-  /** Fires some time after each connection, for what has changed unheard. */
+  /** Fires some time after a connection that did not resume the news, for what has changed unheard. */
   private readonly catchUps = new Listeners();
   private catchUpTimer = setTimeout(() => this.inbox.refresh(), SOCKET_WAIT_MS);
   private readonly profileLoads: Throttle = new Throttle(0, () =>
@@ -215,9 +216,14 @@ export class Session {
     if (state === "connected") {
       rememberNodes(this.client.nodes);
       this.errands.resume();
-      this.inboxPace.reset();
-      clearTimeout(this.catchUpTimer);
-      this.catchUpTimer = setTimeout(() => this.catchUp(), this.client.catchUpMs);
+      const changing = this.inboxPace.reset();
+      if (this.client.resumesNews) {
+        for (const conversation of changing)
+          this.client.inboxNews.notify({ ...CHANGED, conversation });
+      } else {
+        clearTimeout(this.catchUpTimer);
+        this.catchUpTimer = setTimeout(() => this.catchUp(), this.client.catchUpMs);
+      }
     }
   }
 

@@ -83,6 +83,14 @@ export class Client {
     return this.connection.nodes;
   }
 
+  /**
+   * Whether this connection's `inboxNews` goes on from the last one's, so that no list need be loaded
+   * again. A change that was kept back for `hearAgain` is not told.
+   */
+  get resumesNews(): boolean {
+    return this.connection.resumesNews;
+  }
+
   /** How long after connecting to ask for what it has missed, so that a crowd does not ask at once. */
   get catchUpMs(): number {
     return this.connection.catchUpMs;
@@ -231,6 +239,7 @@ export class Client {
       case "welcome":
         this.nameSuffix = message.value.nameSuffix;
         break;
+      case "newsMark":
       case undefined:
         break;
       default:

@@ -78,6 +78,9 @@ export class Connection {
   nodes: readonly string[];
   /** See `Client.catchUpMs`. */
   catchUpMs = 0;
+  /** See `Client.resumesNews`. */
+  resumesNews = false;
+  private newsMark: Uint8Array | undefined;
   /** By the wall clock, since no other goes on while the device sleeps. */
   private heardMs = 0;
   private socket: Socket | undefined;
@@ -235,7 +238,7 @@ export class Connection {
     const { token, inboxNews } = this.endpoint;
     this.send({
       case: "hello",
-      value: { protocol: PROTOCOL, token, inboxNews, level: NEWEST_LEVEL },
+      value: { protocol: PROTOCOL, token, inboxNews, newsMark: this.newsMark, level: NEWEST_LEVEL },
     });
     this.listener.opened();
   }
@@ -251,6 +254,7 @@ export class Connection {
       if (kind.case === "welcome") this.welcome(kind.value);
       if (kind.case === "held" || kind.case === "saved")
         this.watchdog.gatherMs = kind.value.gatherMs;
+      if (kind.case === "newsMark") this.newsMark = kind.value.slice();
       if (kind.case === "update") this.activeAt = performance.now();
       this.listener.received(kind);
       if (kind.case === "goodbye") this.goodbye(kind.value);
@@ -317,7 +321,8 @@ export class Connection {
     return Math.min(performance.now() - this.activeAt, LONG_IDLE_MS);
   }
 
-  private welcome({ nodes, node, silenceMs, answerMs }: wire.Welcome): void {
+  private welcome({ nodes, node, silenceMs, answerMs, resumesNews }: wire.Welcome): void {
+    this.resumesNews = resumesNews;
     const isInCrowd = Math.abs(Date.now() - this.heardMs) < BRIEF_ABSENCE_MS;
     this.catchUpMs = isInCrowd ? Math.random() * CATCH_UP_PER_CROWD * this.watchdog.crowdMs : 0;
     this.nodeNumber = node;

@@ -3,6 +3,7 @@ package org.lattice.client;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -56,6 +57,8 @@ public final class Client {
   private boolean flushQueued;
   private boolean watchingInbox;
   private boolean takesNews;
+  private ByteString newsMark = ByteString.EMPTY;
+  private boolean resumesNews;
 
   public Client(Loop loop, ClientTransport transport, Settings settings, ClientListener listener) {
     this.loop = loop;
@@ -152,6 +155,14 @@ public final class Client {
   public void watchInboxNews() {
     takesNews = true;
     watchInbox();
+  }
+
+  /**
+   * Whether the latest connection's news goes on from the last one's, so that no list need be
+   * loaded again. A change that was kept back for {@link #hearAgain} is not told.
+   */
+  public boolean resumesNews() {
+    return resumesNews;
   }
 
   /**
@@ -330,6 +341,7 @@ public final class Client {
             .setToken(credentials.token())
             .setLevel(Levels.NEWEST)
             .setInboxNews(takesNews)
+            .setNewsMark(newsMark)
             .build();
     send(ClientMessage.newBuilder().setHello(hello));
     subscriptions.reset();
@@ -360,8 +372,11 @@ public final class Client {
       case DEFERRED -> answer(message.getDeferred().getWriter(), message);
       case INBOX_NEWS -> listener.inboxNews(message.getInboxNews());
       case INBOX_CHANGED -> listener.inboxChanged(message.getInboxChanged());
-      // The first two are the connection's. The last is something that a newer server added.
-      case WELCOME, GOODBYE, KIND_NOT_SET -> {}
+      case NEWS_MARK ->
+          newsMark = ByteString.copyFrom(message.getNewsMark().asReadOnlyByteBuffer());
+      case WELCOME -> resumesNews = message.getWelcome().getResumesNews();
+      // The first is the connection's. The other is something that a newer server added.
+      case GOODBYE, KIND_NOT_SET -> {}
       case UPDATE -> throw new IllegalArgumentException("an update must be read as an Update");
     }
   }

@@ -77,6 +77,33 @@ class InboxNewsTest extends CallStory {
   }
 
   @Test
+  void aPageThatComesBackSoonIsToldWhatItMissedAndNothingElse() {
+    federation.runFor(ofSeconds(20));
+    page.disconnect();
+    page.connect();
+    federation.runFor(ofSeconds(10));
+    assertThat(page.resumesNews()).isTrue();
+    assertThat(heard).isEmpty();
+
+    page.disconnect();
+    typeFor(alice, 5);
+    page.connect();
+    federation.runFor(ofSeconds(3));
+    assertThat(page.resumesNews()).isTrue();
+    assertThat(heard).containsExactly(CHANGED);
+  }
+
+  @Test
+  void aPageThatWasAwayForLongIsToldToLoadItsLists() {
+    page.disconnect();
+    federation.runFor(ofSeconds(60));
+    page.connect();
+    federation.runFor(ofSeconds(3));
+    assertThat(page.isConnected()).isTrue();
+    assertThat(page.resumesNews()).isFalse();
+  }
+
+  @Test
   void aRemovalIsToldAndThenTheReturn() {
     typeFor(alice, 1);
     alice.edit(edit -> edit.removeParticipant(BOB));

@@ -49,6 +49,11 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
 public final class News implements Ledger.Listener {
   private static final long GAP_NANOS = SECOND;
   private static final int REMEMBERED = 16_384;
+
+  /** Up to so many more are kept for this long, for clients that carry on at another node. */
+  private static final int MOST_REMEMBERED = 4 * REMEMBERED;
+
+  private static final long RECENT_NANOS = 45 * SECOND;
   private static final int PER_STEP = 512;
 
   /** Their keys begin with an address and a conversation. */
@@ -58,6 +63,7 @@ public final class News implements Ledger.Listener {
           Keys.CHOICES.of()[0], Notice.PERSONAL,
           Keys.KEPT.of()[0], Notice.REFUSED);
 
+  private final Loop loop;
   private final Ledger ledger;
   private final Access access;
   private final BackgroundWork background;
@@ -86,6 +92,11 @@ public final class News implements Ledger.Listener {
   private long toldIndex;
   private long forgottenIndex;
 
+  /** When each pass of the last {@link #RECENT_NANOS} ended, and where it had begun. */
+  private final Deque<Told> lately = new ArrayDeque<>();
+
+  private record Told(long nanos, long afterIndex) {}
+
   /** A gateway. It must not call back. */
   public interface Subscriber {
     void changed(String address, List<Notice> notices);
@@ -108,6 +119,7 @@ public final class News implements Ledger.Listener {
   }
 
   public News(Loop loop, BackgroundWork background, Ledger ledger, LongSupplier era) {
+    this.loop = loop;
     this.ledger = ledger;
     this.access = ledger.access();
     this.background = background;
@@ -321,9 +333,18 @@ public final class News implements Ledger.Listener {
     return pass != null;
   }
 
-  private void forgetOld() {
+  private void toldThrough(long index) {
+    long now = loop.nanos();
+    lately.add(new Told(now, toldIndex));
+    toldIndex = index;
+    while (now - lately.getFirst().nanos() > RECENT_NANOS) {
+      lately.removeFirst();
+    }
+    long oldIndex = watched.isEmpty() ? index : lately.getFirst().afterIndex();
     for (Latest oldest = recent.first();
-        oldest != null && recent.size() > REMEMBERED && oldest.index <= toldIndex;
+        oldest != null
+            && recent.size() > REMEMBERED
+            && oldest.index <= (recent.size() > MOST_REMEMBERED ? index : oldIndex);
         oldest = recent.first()) {
       forgottenIndex = oldest.index;
       recent.remove(oldest);
@@ -374,8 +395,7 @@ public final class News implements Ledger.Listener {
         var next = unlisted.pollFirstEntry();
         list(next.getKey(), next.getValue());
       } else {
-        toldIndex = end.index();
-        forgetOld();
+        toldThrough(end.index());
         serials.keySet().retainAll(subscribers.keySet());
         serials.forEach((subscriber, serial) -> subscriber.toldThrough(serial, end));
         return false;

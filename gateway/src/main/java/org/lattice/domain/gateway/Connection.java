@@ -34,6 +34,11 @@ final class Connection extends Chain.Link<Connection> {
 
   long beatDueNanos;
 
+  /** Whether it is sent a {@link Bookmark} now and then, and from when on the next. */
+  boolean takesBookmarks;
+
+  long bookmarkDueNanos;
+
   /** Where it waits to be written. */
   final Outflow.Place place = new Outflow.Place(this);
 
@@ -118,6 +123,7 @@ final class Connection extends Chain.Link<Connection> {
             .setSilenceMs(Heartbeats.SILENCE_MILLIS)
             .setAnswerMs(Heartbeats.ANSWER_MILLIS)
             .setNode(Math.max(0, gateway.nodes().placeOf(node)))
+            .setResumesNews(dealings.tidings != null && dealings.tidings.bookmark != null)
             .addAllNodes(dealNodes());
     send(ServerMessage.newBuilder().setWelcome(welcome).build());
     input.welcome(use);
@@ -270,6 +276,10 @@ final class Connection extends Chain.Link<Connection> {
     if (traced != null) {
       traced.pass(Probe.WRITTEN, Sampling.subject(address));
       traced = null;
+    }
+    long now = gateway.loop().nanos();
+    if (takesBookmarks && now - bookmarkDueNanos >= 0) {
+      gateway.routes().watches().addBookmark(this, now);
     }
     link.send(unsent.concat(promise));
     writtenNanos = gateway.loop().nanos();

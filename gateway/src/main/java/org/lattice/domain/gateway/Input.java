@@ -207,7 +207,10 @@ final class Input implements ClientInput {
       refuse("this server speaks protocol " + Protocols.CLIENT);
     } else {
       early = new ArrayList<>(0);
-      connection.dealings().tidings = hello.getInboxNews() ? new Tidings() : null;
+      connection.dealings().tidings =
+          hello.getInboxNews()
+              ? new Tidings(gateway.routes().watches().accept(hello.getNewsMark()))
+              : null;
       connection.dealings().level = Levels.ofField(hello.getLevel());
       connection.signIn(hello.getToken());
     }

@@ -16,6 +16,16 @@ final class Tidings {
   /** Those that it has been told of, and whether each has changed since. */
   private final Map<String, Boolean> quiet = new HashMap<>(0);
 
+  /** Where its news is to go on from, until the shards have been asked. */
+  @Nullable Bookmark bookmark;
+
+  /** Whether some shard has yet to tell it what it missed. */
+  boolean isBehind;
+
+  Tidings(@Nullable Bookmark bookmark) {
+    this.bookmark = bookmark;
+  }
+
   boolean takes(Notice notice) {
     String conversation = notice.conversation();
     if (notice.has(Notice.PERSONAL)) {

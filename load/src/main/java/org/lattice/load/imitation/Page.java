@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
@@ -69,8 +70,13 @@ public final class Page implements ClientListener {
 
   @Override
   public void connected(URI node) {
+    List<String> changing = List.copyOf(paces.keySet());
     paces.clear();
-    catchUp.after(client.catchUpNanos());
+    if (client.resumesNews()) {
+      changing.forEach(id -> inboxNews(new Notice(id, Notice.CHANGED).toNews()));
+    } else {
+      catchUp.after(client.catchUpNanos());
+    }
   }
 
   @Override

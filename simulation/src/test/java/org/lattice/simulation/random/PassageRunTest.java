@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.lattice.client.Client;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
@@ -68,14 +69,21 @@ class PassageRunTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyPromiseIsKept(long seed) {
-    new Run(seed, ALICE).play();
+    new Run(seed, ALICE, false).play();
   }
 
   /** The busy conversations are another domain's, so their keystrokes take shortcuts. */
   @ParameterizedTest
   @MethodSource("someSeeds")
   void soIsEveryPromiseOfAFollower(long seed) {
-    new Run(seed, "bob@b.test").play();
+    new Run(seed, "bob@b.test", false).play();
+  }
+
+  /** Sockets come and go. Whoever is told that its news goes on must miss none. */
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void newsThatIsResumedIsWhole(long seed) {
+    new Run(seed, ALICE, true).play();
   }
 
   private static final class Run {
@@ -90,7 +98,12 @@ class PassageRunTest {
     /** Each changes once, so no later news can make up for its own. */
     private final Queue<OpenConversation> quiet = new ArrayDeque<>();
 
-    Run(long seed, String busyHost) {
+    private final List<Client> pages = new ArrayList<>();
+    private final boolean resumes;
+    private int resumptions;
+
+    Run(long seed, String busyHost, boolean resumes) {
+      this.resumes = resumes;
       dice = new Dice(new SplittableRandom(seed).split());
       federation =
           Federation.of(
@@ -116,10 +129,21 @@ class PassageRunTest {
           IntStream.range(0, 6)
               .mapToObj(i -> creator.create("busy" + i, ">", people).id())
               .toList();
+      if (resumes) {
+        federation.runFor(
+            Duration.ofSeconds(10)); // A creation would be the one change that is told.
+      }
       for (String address : people) {
         Watcher watcher = new Watcher(address);
         User user = federation.user(address, watchers.size() % NODES, watcher);
-        user.client().watchInbox();
+        if (resumes) {
+          pages.add(user.client());
+          user.client().disconnect();
+          user.client().watchInboxNews();
+          user.client().connect();
+        } else {
+          user.client().watchInbox();
+        }
         if (dice.oneIn(2)) {
           ids.stream().filter(_ -> dice.oneIn(2)).forEach(id -> busy.add(user.open(id)));
         }
@@ -143,6 +167,10 @@ class PassageRunTest {
         if (dice.oneIn(8)) {
           domain.currentLeader().ifPresent(this::operate);
         }
+        if (resumes) {
+          dice.pick(pages).disconnect();
+          pages.stream().filter(_ -> dice.oneIn(2)).forEach(Client::connect);
+        }
         User.type(dice.pick(busy), "x");
         changed.add(quiet.remove());
         User.type(changed.getLast(), "x");
@@ -150,6 +178,7 @@ class PassageRunTest {
         federation.runFor(dice.millis(1, 2000));
       }
       nemesis.heal();
+      pages.forEach(Client::connect);
       changed.addAll(busy);
       Convergence convergence = new Convergence(federation, checker);
       convergence.await(
@@ -162,6 +191,7 @@ class PassageRunTest {
       busy.forEach(checker::compare);
       federation.runFor(Duration.ofSeconds(10));
       watchers.forEach(watcher -> assertThat(watcher.owed).as(watcher.address).isEmpty());
+      assertThat(resumptions > 0).isEqualTo(resumes);
     }
 
     private boolean lags(OpenConversation open) {
@@ -207,7 +237,7 @@ class PassageRunTest {
       void expect(String conversation) {
         if (revoked) {
           secret.add(conversation);
-        } else if (connected) {
+        } else if (connected || resumes) {
           owed.add(conversation);
         }
       }
@@ -221,8 +251,15 @@ class PassageRunTest {
       @Override
       public void received(ServerMessage message) {
         judge.received(message);
-        owed.remove(message.getInboxChanged());
-        assertThat(secret).as(address).doesNotContain(message.getInboxChanged());
+        String changed =
+            resumes ? message.getInboxNews().getConversation() : message.getInboxChanged();
+        owed.remove(changed);
+        assertThat(secret).as(address).doesNotContain(changed);
+        if (message.getWelcome().getResumesNews()) {
+          resumptions++;
+        } else if (resumes && message.hasWelcome()) {
+          owed.clear();
+        }
       }
 
       @Override
@@ -233,12 +270,16 @@ class PassageRunTest {
       @Override
       public void disconnected(String reason) {
         connected = false;
-        owed.clear();
+        if (!resumes) {
+          owed.clear();
+        }
       }
 
       @Override
       public void rejected(ClientProto.Goodbye goodbye) {
         disconnected(goodbye.getReason());
+        revoked = true;
+        owed.clear();
       }
     }
   }
