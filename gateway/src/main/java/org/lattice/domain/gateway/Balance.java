@@ -267,7 +267,7 @@ public final class Balance {
   }
 
   /**
-   * A node is as busy as the busiest thread that every client needs. Shards' threads compete with
+   * A node is as busy as the busiest thread that every client needs. Other threads compete with
    * that for cores, so a fuller machine counts by half.
    */
   private double busiestShare() {
@@ -276,9 +276,7 @@ public final class Balance {
       share = Math.max(share, gateway.busyShare());
     }
     NodeReport own = neighbours.roll().report(settings.node());
-    return own == null || neighbours.map().shards().size() == 1
-        ? share
-        : Math.max(share, (share + own.getBusy()) / 2);
+    return own == null ? share : Math.max(share, (share + own.getBusy()) / 2);
   }
 
   /** A node that is only slow sends nobody away. */
