@@ -43,14 +43,21 @@ final class GatherLevel {
   private long lastedNanos;
   private long stoodNanos;
   private long doubledNanos;
+  private long excusedNanos;
 
   GatherLevel(long now) {
     this.sampledNanos = now;
+    this.excusedNanos = now;
     this.stoodNanos = now - RELAPSE_NANOS;
   }
 
   int millis() {
     return millis;
+  }
+
+  /** Queues in the next seconds have a cause that passes, and say nothing of the level needed. */
+  void excuse(long now) {
+    excusedNanos = now + RELAPSE_NANOS;
   }
 
   /**
@@ -86,6 +93,7 @@ final class GatherLevel {
       doubledNanos = now;
     }
     millis = Math.max(Math.max(millis, neededMillis), bounded(2 * queueNanos / MILLI));
+    neededMillis = now - excusedNanos < 0 ? 0 : neededMillis;
   }
 
   private static int bounded(long millis) {

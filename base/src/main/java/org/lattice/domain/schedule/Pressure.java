@@ -55,6 +55,11 @@ public final class Pressure {
     return level.millis();
   }
 
+  /** A new leader has a backlog and cold code, for a moment. */
+  public void beganToLead() {
+    level.excuse(loop.nanos());
+  }
+
   private void sample() {
     double share = load.share();
     // The average takes a third of a second to show a surge.

@@ -73,6 +73,19 @@ class GatherLevelTest {
     assertThat(level.millis()).isGreaterThan(tooLow);
   }
 
+  @Test
+  void aNewLeadersBacklogIsSoonForgottenThoughItCameBack() {
+    level.excuse(now);
+    pass(1500, 400);
+    pass(400, 0);
+    pass(600, 200);
+    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
+
+    pass(1500, 0);
+
+    assertThat(level.millis()).isZero();
+  }
+
   private void pass(int millis, int queueMillis) {
     for (int i = 0; i < millis / SAMPLE_MILLIS; i++) {
       now += SAMPLE_MILLIS * MILLI;

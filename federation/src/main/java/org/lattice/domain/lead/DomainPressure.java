@@ -34,6 +34,10 @@ final class DomainPressure {
     }
   }
 
+  void beganToLead() {
+    own.beganToLead();
+  }
+
   int gatherMillis() {
     int millis = own.gatherMillis();
     if (!siblings.isEmpty()) {
