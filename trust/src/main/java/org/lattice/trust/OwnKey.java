@@ -6,7 +6,10 @@ import java.security.InvalidKeyException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.EdECPrivateKey;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import org.lattice.platform.LruMap;
 import org.lattice.trust.crypto.Ed25519;
 import org.lattice.trust.crypto.Hashes;
 import org.lattice.trust.crypto.X25519;
@@ -19,9 +22,15 @@ import org.lattice.trust.proto.TrustProto.SignerInfo;
  * operator keeps one secret, and every node computes the same signer info from it.
  */
 public final class OwnKey {
+  private static final int MOST_SECRETS = 16_384;
+
   private final Ed25519.Signing signing;
   private final X25519 sealing;
   private final Signer signer;
+
+  /** By the peer's sealing key. Having one says nothing of whether that key is still trusted. */
+  private final Map<ByteString, byte[]> secrets =
+      Collections.synchronizedMap(new LruMap<>(MOST_SECRETS));
 
   public OwnKey(Credential credential) throws GeneralSecurityException {
     signing = new Ed25519.Signing(credential.key());
@@ -80,7 +89,22 @@ public final class OwnKey {
         .build();
   }
 
+  /** Does now the arithmetic that the first frame to or from that peer would wait for. */
+  public void expect(Signer peer) {
+    try {
+      var _ = sharedSecret(peer);
+    } catch (GeneralSecurityException _) {
+      // Its first frame is rejected for that.
+    }
+  }
+
+  /** Kept, so that neither a new leadership nor a forged frame with a new salt costs an X25519. */
   byte[] sharedSecret(Signer peer) throws GeneralSecurityException {
-    return sealing.agree(peer.sealingKey().toByteArray());
+    byte[] secret = secrets.get(peer.sealingKey());
+    if (secret == null) {
+      secret = sealing.agree(peer.sealingKey().toByteArray());
+      secrets.put(ByteString.copyFrom(peer.sealingKey().toByteArray()), secret);
+    }
+    return secret;
   }
 }

@@ -5,10 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.lattice.platform.LruMap;
 import org.lattice.trust.crypto.FrameCipher;
 import org.lattice.trust.crypto.Hashes;
 
@@ -18,7 +16,6 @@ import org.lattice.trust.crypto.Hashes;
 final class Peer {
   static final int MAX_SIGNERS = 4;
   static final int MAX_SESSIONS = 8;
-  private static final int MAX_SECRETS = 16;
 
   /** Frames in one direction, under one pair of keys and one salt. */
   static final class Session {
@@ -36,16 +33,11 @@ final class Peer {
     }
   }
 
-  private record Pair(Signer own, Signer theirs) {}
-
   /** Newest first. */
   private final List<Signer> signers = new ArrayList<>();
 
   /** The one that last brought a new frame comes first. */
   private final List<Session> inbound = new ArrayList<>();
-
-  /** Kept so that a forged frame with a new salt costs no X25519. */
-  private final Map<Pair, byte[]> secrets = new LruMap<>(MAX_SECRETS);
 
   private @Nullable Session outbound;
 
@@ -85,7 +77,7 @@ final class Peer {
       throws GeneralSecurityException {
     if (outbound == null || !outbound.own.equals(own.signer()) || !outbound.theirs.equals(theirs)) {
       byte[] prefix = Frames.prefix(own.signer(), theirs, session, startSecond);
-      byte[] key = Hashes.derive(secret(own, theirs), prefix, purpose(own.signer(), theirs));
+      byte[] key = Hashes.derive(own.sharedSecret(theirs), prefix, purpose(own.signer(), theirs));
       outbound = new Session(own.signer(), theirs, prefix, key);
     }
     return outbound;
@@ -103,7 +95,7 @@ final class Peer {
   /** The session that the frame claims to belong to. It is not kept until {@link #accepted}. */
   Session candidate(OwnKey own, Signer theirs, byte[] frame) throws GeneralSecurityException {
     byte[] prefix = Frames.prefixOf(frame);
-    byte[] key = Hashes.derive(secret(own, theirs), prefix, purpose(theirs, own.signer()));
+    byte[] key = Hashes.derive(own.sharedSecret(theirs), prefix, purpose(theirs, own.signer()));
     return new Session(own.signer(), theirs, prefix, key);
   }
 
@@ -117,16 +109,6 @@ final class Peer {
         inbound.removeLast();
       }
     }
-  }
-
-  private byte[] secret(OwnKey own, Signer theirs) throws GeneralSecurityException {
-    var pair = new Pair(own.signer(), theirs);
-    byte[] secret = secrets.get(pair);
-    if (secret == null) {
-      secret = own.sharedSecret(theirs);
-      secrets.put(pair, secret);
-    }
-    return secret;
   }
 
   private static String purpose(Signer sender, Signer receiver) {

@@ -53,6 +53,7 @@ import org.lattice.domain.standing.CurrentCopies;
 import org.lattice.domain.standing.Standings;
 import org.lattice.platform.Loop;
 import org.lattice.replication.ReplicatedLog;
+import org.lattice.trust.Signer;
 
 /** Everything that a node builds on its store. It is thrown away whole if the store is replaced. */
 public final class Services {
@@ -185,11 +186,14 @@ public final class Services {
     ledger.listen(new Auditor(scope, ledger, leadership::send));
     // With the signers in memory, a new leader seals its first frames without waiting for hellos.
     ledger.listen(
-        new SignerPrechecks(
-            scope,
-            environment.store(),
-            environment.keyring(),
-            signer -> ledger.signers().find(signer.id())));
+        new SignerPrechecks(scope, environment.store(), environment.keyring(), this::expect));
+  }
+
+  private void expect(Signer signer) {
+    var _ = ledger.signers().find(signer.id());
+    if (ledger.keys().hasFollowed() && ledger.keys().peers().includes(signer.domain())) {
+      environment.keyring().currentKey().expect(signer);
+    }
   }
 
   /** Starts from a store that is complete up to a log index. */

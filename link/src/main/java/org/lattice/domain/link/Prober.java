@@ -55,7 +55,8 @@ final class Prober {
   private void probe() {
     lastProbeNanos = loop.nanos();
     // A peer that cannot open the offer asks for our hello. But it may have a key that we lack.
-    if (probes++ % PROBES_PER_HELLO == 0) {
+    // A new leader calls all its peers at once, so those whose key it has are spared the first.
+    if (probes++ % PROBES_PER_HELLO == (link.peerKey() == null ? 0 : 1)) {
       links.greet(link.peer());
     }
     link.check();
