@@ -1,9 +1,11 @@
 package org.lattice.node;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.lang.Thread.MIN_PRIORITY;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.BiFunction;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
@@ -15,6 +17,8 @@ import org.lattice.trust.Verifier;
 
 /** The node process. */
 public final class NodeMain {
+  private static final Duration SPLIT_LOOK = Duration.ofSeconds(10);
+
   private NodeMain() {}
 
   /** For the launcher, which has no use for the command line's parser. */
@@ -46,8 +50,16 @@ public final class NodeMain {
         new Node(config, new Node.Hardware(Runtime.getRuntime().availableProcessors(), storage));
     node.start();
     node.guardHeap();
-    startInGaps("drill", FailoverDrill::play);
+    startInGaps("drill", () -> drill(node));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+  }
+
+  private static void drill(Node node) {
+    var _ = FailoverDrill.play();
+    while (node.shards().map().shards().size() == 1) {
+      sleepUninterruptibly(SPLIT_LOOK);
+    }
+    var _ = FailoverDrill.playInShards();
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Nothing waits for it.

@@ -10,6 +10,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.replication.ReplicaSettings;
 
 /**
@@ -44,13 +45,32 @@ public final class FailoverDrill {
     drill.gather();
     drill.list("");
     drill.list("@a.invalid");
-    drill.type();
-    drill.federation.domain(DOMAINS.getFirst()).leader().kill();
-    drill.type();
-    drill.federation.domain(DOMAINS.getLast()).leader().process().pause();
-    drill.type();
-    drill.federation.runFor(ofSeconds(6)); // Until the stores have been written.
-    return drill.pads.stream().mapToInt(pad -> User.text(pad).length()).sum() / PEOPLE.size();
+    return drill.failOver();
+  }
+
+  /** The same in domains that have split, whose homes and hosted shards have code of their own. */
+  public static int playInShards() {
+    FailoverDrill drill = new FailoverDrill();
+    PEOPLE.forEach(drill.federation::account);
+    DOMAINS.forEach(drill::split);
+    drill.gather();
+    return drill.failOver();
+  }
+
+  private void split(String name) {
+    SimulatedDomain domain = federation.domain(name);
+    checkState(domain.call(root -> root.operator().halve(ShardMap.ROOT)));
+    federation.await("it is split", () -> domain.leader().shards().map().pending() == null);
+  }
+
+  private int failOver() {
+    type();
+    federation.domain(DOMAINS.getFirst()).leader().kill();
+    type();
+    federation.domain(DOMAINS.getLast()).leader().process().pause();
+    type();
+    federation.runFor(ofSeconds(6)); // Until the stores have been written.
+    return pads.stream().mapToInt(pad -> User.text(pad).length()).sum() / PEOPLE.size();
   }
 
   private void gather() {

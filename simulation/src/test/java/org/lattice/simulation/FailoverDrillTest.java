@@ -9,4 +9,9 @@ class FailoverDrillTest {
   void everyKeystrokeReachesEveryone() {
     assertThat(FailoverDrill.play()).isEqualTo(480);
   }
+
+  @Test
+  void inShardsToo() {
+    assertThat(FailoverDrill.playInShards()).isEqualTo(480);
+  }
 }
