@@ -51,7 +51,7 @@ That is not shown. The one scheduler now caps a thread's background work jointly
 ## The link's budget
 
 Cheaper bulk only runs faster, until the pace meets a queue. A quarter of the link was the plan, but nothing knows the link until then. So once the pace has met a queue, a bundle's bytes count twice while anyone types, and the pace neither grows nor queues.
-A stall can pass for a queue, so that lasts 2 s at first. It lasts 8 s and then 32 if the next queue comes at a like rate.
+A stall can pass for a queue, so that lasts 2 s at first. It lasts 32 s if the next queue comes at a like rate.
 
 `BackfillBesideTypingTest` simulates 4 Mbit/s, and pastes that do not shrink. Without a backfill its p99 is 100-108 ms.
 
@@ -61,7 +61,10 @@ A stall can pass for a queue, so that lasts 2 s at first. It lasts 8 s and then 
 | Two thirds, for 30 s | | 11 of 33 | 35 |
 | Half, for 10 s | | 6 of 50 | 54 |
 | Half, for 30 s | | 3 of 55 | 59 |
-| **Half, for 2, 8 and 32 s** | 126, 130, 136 | 5 of 45, 3 of 58, 3 of 54 | 48-62 |
+| Half, for 2, 8 and 32 s | 126, 130, 136 | 5 of 45, 3 of 58, 3 of 54 | 48-62 |
+
+The step of 8 s was then taken out, since it put one more probe in the typists' way. From the 16th to the 28th second, the p99 was 112-148 ms with it (four seeds) and 110-118 without (eight), against 102-106 with no backfill.
+Packets that never pass their size, and no bursts for bulk, changed nothing: one pack takes 9 ms of that link.
 
 While anyone types, all bulk also raises the pace by 20% in a round trip, where other traffic starts with 60%. In `BulkBesideTypingTest`'s backfill at 3 Mbit/s, the p99 of twelve seeds was 175-605 ms before bundles,
 170-280 with them (six at 250 or more), and 170-300 with this rule (one).

@@ -8,8 +8,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
  */
 final class KnownLimit {
   private static final long FIRST_NANOS = 2 * SECOND;
-  private static final long LONGEST_NANOS = 32 * SECOND;
-  private static final int GROWTH = 4;
+  private static final long CONFIRMED_NANOS = 32 * SECOND;
   private static final double LIKE_FACTOR = 1.5;
 
   private double bytesPerSecond;
@@ -29,7 +28,7 @@ final class KnownLimit {
     if (!holds(now)) {
       boolean like =
           carried < LIKE_FACTOR * bytesPerSecond && bytesPerSecond < LIKE_FACTOR * carried;
-      lastsNanos = like ? Math.min(GROWTH * lastsNanos, LONGEST_NANOS) : FIRST_NANOS;
+      lastsNanos = like ? CONFIRMED_NANOS : FIRST_NANOS;
       bytesPerSecond = carried;
       sinceNanos = now;
     }

@@ -14,13 +14,13 @@ class KnownLimitTest {
   void aLimitThatIsMetAgainIsBelievedForLonger() {
     assertThat(limit.holds(now)).isFalse();
     assertThat(DoubleStream.of(100, 110, 95, 100).mapToLong(this::secondsHeld))
-        .containsExactly(2L, 8L, 32L, 32L);
+        .containsExactly(2L, 32L, 32L, 32L);
   }
 
   @Test
   void stallsAtOtherRatesHoldThePaceBackOnlyForAMoment() {
     assertThat(DoubleStream.of(100, 100, 300, 900, 100).mapToLong(this::secondsHeld))
-        .containsExactly(2L, 8L, 2L, 2L, 2L);
+        .containsExactly(2L, 32L, 2L, 2L, 2L);
   }
 
   /** Further queues meanwhile do not prolong it. */
