@@ -38,7 +38,7 @@ import org.lattice.protocol.Segment;
  * keystroke, and copies are written a few at a time, never in one pause.
  */
 public final class ConversationCache {
-  private static final long TIDY_NANOS = 50 * MILLI;
+  private static final long TIDY_NANOS = 150 * MILLI;
   private static final int COPIES_PER_TIDY = 8;
   private static final int COPIES_PER_BUILD = 32;
 
@@ -110,7 +110,7 @@ public final class ConversationCache {
     this.loads = new Loads(loop, settings.commons(), "cache");
     this.restores = new Restores(store);
     this.tidy = new Alarm(loop, this::tidy);
-    this.builder = new BlockBuilder(loop, aside);
+    this.builder = new BlockBuilder(loop, aside, histories.joins);
     this.saver = new DocumentSaver(loop, aside, settings, this::write);
     this.residents =
         new LargeDocuments(

@@ -46,7 +46,7 @@ public final class Histories {
   Histories(
       Store store, StoredBlocks blocks, Signers signers, Hallmarks hallmarks, ServedBlocks served) {
     this.blocks = blocks;
-    this.joins = new JoinChecks(signers.signatures());
+    this.joins = new JoinChecks(signers);
     this.served = served;
     this.store = store;
     this.signers = signers;

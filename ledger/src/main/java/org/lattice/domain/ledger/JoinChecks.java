@@ -3,11 +3,13 @@ package org.lattice.domain.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Signatures.Claim;
 
 /**
  * Whether a followed tail's segments may be stored as one block. Joining drops all signatures but
@@ -23,12 +25,14 @@ public final class JoinChecks {
   private static final int UNTOLD_VERSIONS = 32;
 
   private final Signatures signatures;
+  private final Signatures signaturesForAnyThread;
   private final List<GoodJoin> untold = new ArrayList<>();
   private Consumer<List<GoodJoin>> siblings = _ -> {};
   private boolean first;
 
-  JoinChecks(Signatures signatures) {
-    this.signatures = signatures;
+  JoinChecks(Signers signers) {
+    this.signatures = signers.signatures();
+    this.signaturesForAnyThread = signers.signaturesForAnyThread();
   }
 
   public void tellSiblingsBy(Consumer<List<GoodJoin>> siblings) {
@@ -48,13 +52,19 @@ public final class JoinChecks {
     if (block.end() <= copy.checked || block.after() >= copy.verifiedAfter) {
       return true;
     }
-    if (block.end() > shown(copy) && !holdsAll(block, wordFor(copy, block))) {
+    if (!holds(signatures, block, unknown(copy, block.after(), block.end()))) {
       return false;
     }
     if (first && block.end() == copy.version) {
       untold.add(word(copy, block.after()).setWritten(true).build());
     }
     return true;
+  }
+
+  /** For any thread. The verifier remembers what holds, which spares the loop those checks. */
+  Consumer<Segment> ahead(ConversationCopy copy) {
+    Predicate<Claim> due = copy.hosted() ? null : unknown(copy, copy.storedVersion(), copy.version);
+    return block -> holds(signaturesForAnyThread, block, due);
   }
 
   /** Call it once a log entry's versions have been shown. */
@@ -76,27 +86,41 @@ public final class JoinChecks {
     }
   }
 
+  /** Which signatures of such a block no node is known to have checked. Null if none. */
+  private static @Nullable Predicate<Claim> unknown(ConversationCopy copy, long after, long end) {
+    GoodJoin word = wordFor(copy, end);
+    if (end <= Math.max(copy.checked, shown(copy))
+        || after >= copy.verifiedAfter
+        || (word.getAfter() <= after && word.getEnd() == end)) {
+      return null;
+    }
+    long authorsAfter = copy.authorsVerifiedAfter;
+    return claim -> {
+      long version = claim.version().number();
+      return (version <= word.getAfter() || version > word.getEnd())
+          && (claim.head() || version <= authorsAfter);
+    };
+  }
+
   /**
    * A hash would not do: after a cut, the same entries may come with other signatures. But a cut
    * writes its copy, so none lies between the log entries that changed one tail.
    */
-  private static @Nullable GoodJoin wordFor(ConversationCopy copy, Segment block) {
+  private static GoodJoin wordFor(ConversationCopy copy, long end) {
     GoodJoin word = copy.goodJoin;
     return word != null
             && word.getChangedIndex() >= copy.firstDirtyIndex
             && word.getChangedIndex() <= copy.changedIndex
-            && word.getEnd() <= block.end()
+            && word.getEnd() <= end
         ? word
-        : null;
+        : GoodJoin.getDefaultInstance();
   }
 
-  private boolean holdsAll(Segment block, @Nullable GoodJoin word) {
-    long after = word == null ? 0 : word.getAfter();
-    long end = word == null ? 0 : word.getEnd();
+  private static boolean holds(
+      Signatures signatures, Segment block, @Nullable Predicate<Claim> due) {
     try {
-      if (after > block.after() || end < block.end()) {
-        signatures.verify(
-            block, claim -> claim.version().number() <= after || claim.version().number() > end);
+      if (due != null) {
+        signatures.verify(block, due);
       }
       return true;
     } catch (BadHistoryException _) {

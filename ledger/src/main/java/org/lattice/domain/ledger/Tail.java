@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.protocol.Outline;
@@ -46,9 +47,13 @@ final class Tail {
     private final @Nullable Item last = settled;
     private List<Segment> blocks = List.of();
 
-    /** For any thread. */
-    void join() {
-      blocks = Segment.blocks(segments(last, 0, startHash));
+    /** For any thread. If it joins anything, the blocks are shown to {@code inspection}. */
+    void join(Consumer<Segment> inspection) {
+      List<Segment> parts = segments(last, 0, startHash);
+      blocks = Segment.blocks(parts);
+      if (blocks.size() < parts.size()) {
+        blocks.forEach(inspection);
+      }
     }
 
     void finish() {

@@ -45,7 +45,7 @@ final class TailTest {
     addAndCompact(0, 3);
     Tail.Joining joining = tail.startJoining();
     addAndCompact(3, 5);
-    joining.join();
+    joining.join(_ -> {});
     joining.finish();
 
     assertThat(tail.blocks())
@@ -59,7 +59,7 @@ final class TailTest {
     Tail.Joining joining = tail.startJoining();
     tail.clear();
     addAndCompact(3, 5);
-    joining.join();
+    joining.join(_ -> {});
     joining.finish();
 
     assertThat(tail.blocks())
