@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -409,7 +410,8 @@ public final class Submitter {
   }
 
   private boolean mustWait(WriterProgress writer, Delta delta) {
-    if (lines.waitsInLine(writer)) {
+    // A host that has gone back to an older release would drop the whole submission.
+    if (lines.waitsInLine(writer) || Levels.toRead(delta.ops()) > link.level()) {
       return true;
     }
     if (lines.waitsForOthers(writer, delta) || waitsToDepart(writer, delta)) {
