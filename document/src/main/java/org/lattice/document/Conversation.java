@@ -388,6 +388,11 @@ public final class Conversation extends Document implements Roster {
     return participants.domains();
   }
 
+  /** How many of the participants are of this domain. */
+  public int participantsAt(String domain) {
+    return participants.countAt(domain);
+  }
+
   @Override
   Attributes ownAttributes() {
     return attributes;

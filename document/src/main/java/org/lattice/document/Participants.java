@@ -44,6 +44,10 @@ final class Participants {
     return roles.size();
   }
 
+  int countAt(String domain) {
+    return countByDomain.getOrDefault(domain, 0);
+  }
+
   /** About how many bytes of heap they take, as if each had a domain of their own. */
   long weight() {
     return (long) PARTICIPANT_BYTES * (roles.size() + countByDomain.size() + absent.size())

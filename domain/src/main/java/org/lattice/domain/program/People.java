@@ -70,8 +70,7 @@ public final class People {
                 conversation,
                 document -> {
                   Roster stated = roster(services, document);
-                  Set<String> unheard = new HashSet<>();
-                  stated.participants().forEach(one -> unheard.add(Names.domainOf(one.address())));
+                  Set<String> unheard = new HashSet<>(document.domains());
                   unheard.removeAll(document.authorDomains());
                   unheard.remove(services.ledger().domain());
                   return links(services, unheard)

@@ -24,7 +24,7 @@ public record ShownNames(Map<String, String> names, boolean complete) {
   /** Call it while the document is at hand. The root is asked only if another domain takes part. */
   public static CompletableFuture<ShownNames> find(
       SharedNames shared, String domain, Conversation document, Again again) {
-    if (document.participants().keySet().stream().allMatch(one -> Names.isAt(one, domain))) {
+    if (foreigners(document, domain) == 0) {
       return CompletableFuture.completedFuture(
           new ShownNames(new TreeMap<>(shared.local(document)), true));
     }
@@ -40,8 +40,14 @@ public record ShownNames(Map<String, String> names, boolean complete) {
     Map<String, String> names =
         new TreeMap<>(Maps.filterKeys(told.getNamesMap(), present::contains));
     names.putAll(shared.local(document));
-    Set<String> heardOf = NameExchange.everyone(told).keySet();
-    return new ShownNames(
-        names, present.stream().allMatch(one -> Names.isAt(one, domain) || heardOf.contains(one)));
+    long heardOf =
+        NameExchange.everyone(told).keySet().stream()
+            .filter(one -> !Names.isAt(one, domain) && present.contains(one))
+            .count();
+    return new ShownNames(names, heardOf == foreigners(document, domain));
+  }
+
+  private static int foreigners(Conversation document, String domain) {
+    return document.participants().size() - document.participantsAt(domain);
   }
 }
