@@ -209,6 +209,31 @@ class PresenceTest extends Story {
   }
 
   @Test
+  void aCrowdIsNotToldOfEachChangeInWhichOfItsReadersAreNamed() {
+    List<OpenConversation> crowd = gather(300);
+    List<ServerMessage> lists = new ArrayList<>();
+    ClientListener counter =
+        new ClientListener() {
+          @Override
+          public void received(ServerMessage message) {
+            if (message.getCursors().getCursorsCount() > 0) {
+              lists.add(message);
+            }
+          }
+        };
+    federation.user(ALICE, 0, counter).open(PAD).showCursor(0, 0, 0);
+    federation.runFor(ofSeconds(10));
+    lists.clear();
+
+    for (OpenConversation one : crowd.subList(0, 60)) {
+      one.close();
+      federation.runFor(ofMillis(100));
+    }
+
+    assertThat(lists).hasSizeBetween(1, 4);
+  }
+
+  @Test
   void whoRestsSendsAndGetsNoCursorsAndStaysPresent() {
     List<Object> traffic = new ArrayList<>();
     ClientListener counter =

@@ -2,6 +2,7 @@ package org.lattice.domain.presence;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Iterables;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,9 @@ final class Feed {
   /** What to send now, if anything. A receiver that {@code knowsLists} needs fewer renewals. */
   Cursors.@Nullable Builder next(Cursors list, boolean knowsLists, long now) {
     Cursors before = told;
-    boolean moved = before == null || !before.getCursorsList().equals(list.getCursorsList());
-    boolean counted = before != null && before.getOthers() != list.getOthers();
+    boolean differs = before == null || !before.getCursorsList().equals(list.getCursorsList());
+    boolean moved = differs && (before == null || !isOnlyAnotherSample(before, list));
+    boolean counted = before != null && (differs || before.getOthers() != list.getOthers());
     long renewal = knowsLists ? RENEWAL_NANOS : REPEAT_NANOS;
     dueNanos = toldNanos + (counted ? COUNT_GAP_NANOS : echoes ? ECHO_NANOS : renewal);
     if (!moved && !asked && now - dueNanos < 0) {
@@ -62,6 +64,16 @@ final class Feed {
     echoes = lossy && (moved || counted) && (before != null || list.getCursorsCount() > 0);
     dueNanos = now + (echoes ? ECHO_NANOS : renewal);
     return knowsLists || before == null ? list.toBuilder() : withDepartures(list, before);
+  }
+
+  /** Of a crowd, a list names a few who are in no message. Which ones is no news. */
+  private static boolean isOnlyAnotherSample(Cursors before, Cursors list) {
+    return Math.min(before.getOthers(), list.getOthers()) > Roster.MOST_SHOWN
+        && Iterables.elementsEqual(placed(before), placed(list));
+  }
+
+  private static Iterable<Cursor> placed(Cursors list) {
+    return Iterables.filter(list.getCursorsList(), cursor -> cursor.getMessage() != 0);
   }
 
   /** Any for which there is no room expire. */

@@ -35,6 +35,9 @@ public final class Room {
   /** Every client gets a frame this often, so a new count costs a crowd no writes. */
   private static final long COUNT_DELAY_NANOS = 10 * SECOND;
 
+  private static final int LEAST_CROWD = 1000;
+  private static final long DELAY_NANOS_PER_VIEWER = MILLI / 10;
+
   private final Loop loop;
   private final String conversation;
   private final Audience audience;
@@ -99,7 +102,16 @@ public final class Room {
     if (sent.getGone()) {
       withdraw(viewer);
     } else if (own.put(viewer, Roster.signed(sent, address), loop.nanos())) {
+      reportSoon();
+    }
+  }
+
+  /** A report looks at every viewer, so a crowd's are rarer. */
+  private void reportSoon() {
+    if (own.size() < LEAST_CROWD) {
       reports.add(this);
+    } else {
+      renewal.within(own.size() * DELAY_NANOS_PER_VIEWER);
     }
   }
 
@@ -157,7 +169,7 @@ public final class Room {
   private void withdraw(Guest viewer) {
     if (own.remove(viewer)) {
       departures++;
-      reports.add(this);
+      reportSoon();
     }
   }
 
