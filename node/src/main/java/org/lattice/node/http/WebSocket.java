@@ -81,7 +81,7 @@ public final class WebSocket {
 
   /** Takes room for a message until the next is sent, unless that is over a share. */
   public boolean reserve(long bytes) {
-    return bytes <= ConnectionMemory.PIECE_BYTES || memory.reserve(bytes);
+    return bytes <= ConnectionMemory.PIECE_BYTES || connection.reserve(bytes);
   }
 
   /** Whether an eighth of the server's connections are still free. */

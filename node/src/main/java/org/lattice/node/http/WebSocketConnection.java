@@ -62,6 +62,7 @@ final class WebSocketConnection {
   private @Nullable ByteString unansweredPing;
 
   private boolean flushDue;
+  private boolean countsOutput;
   private boolean closing;
   private boolean clientHasClosed;
 
@@ -223,13 +224,29 @@ final class WebSocketConnection {
         output.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> endOutput());
       }
     }
-    long held = queue.heldBytes();
-    if (channel.isWritable()) {
-      memory.setOutput(held > PASSING_BYTES ? held : 0);
-    } else {
-      memory.setOutput(held + ConnectionMemory.PIECE_BYTES);
-    }
+    countOutput();
     meter.setOutputBehind(queue.bytes() >= STOP_READING_BYTES);
+  }
+
+  /**
+   * Nearly always nothing is counted, before or after. That needs no lock, which all threads share.
+   */
+  private void countOutput() {
+    long held = queue.heldBytes();
+    long counted =
+        channel.isWritable()
+            ? (held > PASSING_BYTES ? held : 0)
+            : held + ConnectionMemory.PIECE_BYTES;
+    if (counted > 0 || countsOutput) {
+      countsOutput = counted > 0;
+      memory.setOutput(counted);
+    }
+  }
+
+  /** Until the next write. */
+  boolean reserve(long bytes) {
+    countsOutput = true;
+    return memory.reserve(bytes);
   }
 
   /** Closing on unread input would reset the connection, and drop what is still on its way out. */
