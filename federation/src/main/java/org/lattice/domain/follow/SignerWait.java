@@ -3,9 +3,9 @@ package org.lattice.domain.follow;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,10 +29,15 @@ final class SignerWait {
   private final Consumer<Fetch> wantAgain;
   private final Alarm again;
 
-  /** Since when each has waited, during this connection. */
-  private final Map<Fetch, Long> sinceNanos = new LinkedHashMap<>();
+  /**
+   * For how long each has waited with its segment here, during this connection. While that is being
+   * wanted again, the peer may only be slow, and the key is not asked for.
+   */
+  private final Map<Fetch, Long> waitedNanos = new HashMap<>();
 
-  private final Set<Fetch> blocked = new LinkedHashSet<>();
+  /** Each with the time since which {@link #waitedNanos} has not counted. */
+  private final Map<Fetch, Long> blocked = new LinkedHashMap<>();
+
   private final Set<ByteString> asked = new HashSet<>();
   private int asks;
 
@@ -52,12 +57,11 @@ final class SignerWait {
 
   /** Asks for the claims' signers, unless one has been turned down or never comes. */
   void add(Fetch fetch, List<Signatures.Claim> claims) throws BadHistoryException {
-    long now = loop.nanos();
-    long since = sinceNanos.computeIfAbsent(fetch, _ -> now);
+    long waited = waitedNanos.getOrDefault(fetch, 0L);
     for (Signatures.Claim claim : claims) {
       ByteString id = claim.proof().getSigner();
       String fault = signerGate.turnedDown(link.peer(), id);
-      if (fault == null && now - since > patienceNanos() && !link.isLost()) {
+      if (fault == null && waited > patienceNanos() && !link.isLost()) {
         fault = "a key that " + link.peer() + " does not supply";
       }
       if (fault != null) {
@@ -68,20 +72,20 @@ final class SignerWait {
         link.out().addSignerRequests(id);
       }
     }
-    blocked.add(fetch);
+    blocked.putIfAbsent(fetch, loop.nanos());
     again.within(2 * link.timeoutNanos());
   }
 
   void remove(Fetch fetch) {
-    if (!sinceNanos.isEmpty()) {
-      sinceNanos.remove(fetch);
+    if (!waitedNanos.isEmpty() || !blocked.isEmpty()) {
+      waitedNanos.remove(fetch);
       blocked.remove(fetch);
     }
   }
 
   /** Time for which the peer is away does not count against it. */
   void clear() {
-    sinceNanos.clear();
+    waitedNanos.clear();
     blocked.clear();
     asked.clear();
   }
@@ -106,7 +110,8 @@ final class SignerWait {
   }
 
   private List<Fetch> takeBlocked() {
-    List<Fetch> due = List.copyOf(blocked);
+    List<Fetch> due = List.copyOf(blocked.keySet());
+    blocked.forEach((fetch, since) -> waitedNanos.merge(fetch, loop.nanos() - since, Long::sum));
     blocked.clear();
     return due;
   }

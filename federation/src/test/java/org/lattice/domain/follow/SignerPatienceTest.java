@@ -1,6 +1,7 @@
 package org.lattice.domain.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
@@ -8,6 +9,7 @@ import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.budget.Commons;
@@ -31,25 +33,15 @@ class SignerPatienceTest {
   private final TestFederation trust = new TestFederation(1);
   private final Scheduler scheduler = new Scheduler(1);
   private final ScopedLoop loop = new ScopedLoop(scheduler.newProcess("node"));
+  private final Fetch fetch = new Fetch("b.test/talk", 0, loop.nanos());
+  private final List<String> steps = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(longs = {200, 3000, 10_000})
   void howeverSlowTheLinkTheSegmentIsWantedAgainBeforeItIsGivenUp(long timeoutMillis)
       throws BadHistoryException {
-    var claims =
-        Signatures.claims(
-            new ScriptedHistory("b.test/talk", trust::keyring, loop::wallMillis)
-                .create("bob@b.test", "hi", List.of("ann@a.test"))
-                .segment(0, 1));
-    Fetch fetch = new Fetch("b.test/talk", 0, loop.nanos());
-    List<String> steps = new ArrayList<>();
-    var wait =
-        new SignerWait(
-            loop,
-            gate(),
-            link(timeoutMillis * MILLI),
-            _ -> steps.add("ask"),
-            _ -> steps.add("want"));
+    var claims = claims();
+    SignerWait wait = signerWait(timeoutMillis);
 
     assertThatThrownBy(
             () -> {
@@ -61,6 +53,31 @@ class SignerPatienceTest {
         .hasMessageContaining("does not supply");
 
     assertThat(steps).containsSequence("ask", "want", "ask", "ask", "ask");
+  }
+
+  /** The shard that hosts it may stall, while its domain's link goes on answering. */
+  @Test
+  void theWaitForTheSegmentDoesNotCountAgainstItsKey() throws BadHistoryException {
+    SignerWait wait = signerWait(200);
+    while (!steps.contains("want")) {
+      wait.add(fetch, claims());
+      scheduler.runFor(Duration.ofMillis(410));
+    }
+    scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThatCode(() -> wait.add(fetch, claims())).doesNotThrowAnyException();
+  }
+
+  private List<Signatures.Claim> claims() throws BadHistoryException {
+    return Signatures.claims(
+        new ScriptedHistory("b.test/talk", trust::keyring, loop::wallMillis)
+            .create("bob@b.test", "hi", List.of("ann@a.test"))
+            .segment(0, 1));
+  }
+
+  private SignerWait signerWait(long timeoutMillis) {
+    return new SignerWait(
+        loop, gate(), link(timeoutMillis * MILLI), _ -> steps.add("ask"), _ -> steps.add("want"));
   }
 
   private SignerGate gate() {
