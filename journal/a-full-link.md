@@ -80,9 +80,17 @@ The simulation above, with one more typist in a small conversation of the same h
 | The sender asks for `gather_ms` if 128 ms of queue stand in spite of the window | At 2 Mbit/s the reader stayed 2.3-5 s behind, where it fell behind without end. Nothing at 4. Left out: a stalled machine looks the same, and typists would be throttled. |
 | Counting each packet against the window | Alike in the simulation. But a delay that is not ours would shrink it to 512 bytes a round trip, so all that waits goes together when there is any room. |
 
+A split host's shards had up to 512 KiB of room in advance, and went on sending it. Their home now takes that back, and gives 4 KiB at a time. The crowd's reader was behind by, at most:
+
+| Mbit/s | 8 | 6 | 5 | 4 |
+|---|---|---|---|---|
+| The window alone | 5,602 | 5,572 | 5,438 | 4,684, and the other typist waited 12 s |
+| **Room is taken back** | 750 | 816 | 1,658 | 5,160 and rising, and the other typist 6 s |
+
+With 12 KiB it was a little worse at 8, and alike at 4, where joined keystrokes only just fit.
+
 ## Still open
 
 - With a twelfth of the room even joined keystrokes do not fit. The crowd falls to a pace that has collapsed, and only gathering at the clients would help.
 - A sudden limit still overfills the relay before the first word of it returns. At 4 Mbit/s that takes six seconds to drain.
-- A split host's shards send 32 KiB each before they ask their home for room, so they join less.
 - A peer on 0.5.0 never says that its link is full, and does not heed it.

@@ -26,8 +26,15 @@ final class FullLinkTest {
   private int keys;
 
   @ParameterizedTest
-  @CsvSource({"8, 3, 700", "4, 7, 1500"})
-  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(int mbitS, int drainSeconds, int mostMillis) {
+  @CsvSource({"false, 8, 3, 700", "false, 4, 7, 1500", "true, 8, 3, 700"})
+  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(
+      boolean split, int mbitS, int drainSeconds, int mostMillis) {
+    if (split) {
+      SimulatedDomain host = federation.domain("d0.test");
+      boolean begun = host.call(root -> root.operator().halve(0));
+      assertThat(begun).isTrue();
+      federation.runFor(Duration.ofSeconds(8));
+    }
     people.forEach(federation::enrol);
     OpenConversation pad = federation.user("owner@d0.test").create("pad", "", people);
     List<OpenConversation> crowd =

@@ -33,6 +33,7 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
  */
 final class Crossing {
   private static final int LIVE_PACKET_BYTES = 15 << 10;
+  private static final int FULL_LINK_BYTES = 4 << 10;
   private static final int MOST_ADVANCE_BYTES = 512 << 10;
 
   /** A change is below the mark after next, since the next may be on its way into the log. */
@@ -344,10 +345,19 @@ final class Crossing {
 
   /**
    * A window for each inner trip is too little once the loops are full, so legs share the credit.
+   * On a full link it is too much, since a shard joins only what it may not send.
    */
   private void makeRoom(Leg leg) {
-    if (leg.liveBytes >= InnerChannel.WINDOW_BYTES / 4 && link.hasLiveRoom(0)) {
-      long advance = Math.min(MOST_ADVANCE_BYTES, link.creditBytes(Traffic.LIVE) / legs.size());
+    long advance = Math.min(MOST_ADVANCE_BYTES, link.creditBytes(Traffic.LIVE) / legs.size());
+    if (link.isFull()) {
+      advance = FULL_LINK_BYTES - InnerChannel.WINDOW_BYTES;
+      if (leg.advanceBytes > advance) {
+        leg.tell(Event.newBuilder().setHandledBytes(advance - leg.advanceBytes));
+        leg.advanceBytes = advance;
+      }
+    }
+    long windowBytes = InnerChannel.WINDOW_BYTES + Math.min(0, leg.advanceBytes);
+    if (leg.liveBytes >= windowBytes / 4 && link.hasLiveRoom(0)) {
       long room = Math.max(0, leg.liveBytes + advance - leg.advanceBytes);
       leg.tell(Event.newBuilder().setHandledBytes(room));
       leg.advanceBytes += room - leg.liveBytes;

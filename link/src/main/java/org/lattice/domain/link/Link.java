@@ -227,6 +227,11 @@ public final class Link implements PeerChannel {
     return hasRoom(Traffic.LIVE, pendingBytes);
   }
 
+  /** Whether the peer has lately said that live packets alone fill the way to it. */
+  public boolean isFull() {
+    return connection != null && connection.isFull();
+  }
+
   /** What is left of the peer's grant. */
   public long creditBytes(Traffic traffic) {
     return connection == null ? 0 : connection.creditBytes(traffic);

@@ -127,8 +127,11 @@ final class PeerConnection {
   }
 
   long creditBytes(Traffic traffic) {
-    long credit = sent.creditBytes(traffic);
-    return traffic == Traffic.LIVE ? Math.min(credit, window.bytes(loop.nanos())) : credit;
+    return sent.creditBytes(traffic);
+  }
+
+  boolean isFull() {
+    return window.isBounded(loop.nanos());
   }
 
   /** Whether the peer makes this end keep more than any honest one would. */
@@ -329,7 +332,7 @@ final class PeerConnection {
     packet.ambiguous = routes.hasChoice();
     boolean small =
         packet.packet.size() <= (packet.traffic == Traffic.LIVE ? RESENT_BYTES : RESENT_BYTES / 4);
-    int times = window.isBounded(loop.nanos()) ? 1 : Math.max(2, copies);
+    int times = isFull() ? 1 : Math.max(2, copies);
     transmit(packet, small ? times : 0, true, small);
   }
 
@@ -412,7 +415,7 @@ final class PeerConnection {
   private void resendOldest(long nextNanos) {
     routes.tryAll(loop.nanos());
     // A peer that keeps not answering is sent ever less.
-    int left = RESENT_BYTES >> (window.isBounded(loop.nanos()) ? 3 : Math.min(resends / 2, 2));
+    int left = RESENT_BYTES >> (isFull() ? 3 : Math.min(resends / 2, 2));
     for (Sent packet : List.copyOf(sent.all())) {
       left -= Math.max(packet.packet.size(), RESENT_BYTES / 16);
       if (left >= 0) {
