@@ -38,4 +38,39 @@ class OpenBehindBacklogTest extends CallStory {
     assertThat(read.stream().filter(pad -> pad.version() > 1).count()).isLessThan(15);
     federation.await("so is the rest", () -> read.stream().allMatch(pad -> pad.version() > 1));
   }
+
+  @Test
+  void whatLacksLittleComesBeforeLongBacklogs() {
+    setRelay(35, 1);
+    User writer = federation.user(ALICE);
+    List<OpenConversation> written =
+        IntStream.range(0, 40).mapToObj(n -> writer.create("p" + n, ">", List.of(BOB))).toList();
+    List<OpenConversation> read =
+        written.stream().map(pad -> federation.user(BOB).open(pad.id())).toList();
+    federation.runFor(ofSeconds(10));
+    federation.linkDown(B);
+    federation.runFor(ofSeconds(20));
+    String noise = Base64.getEncoder().encodeToString(Sharing.noise(15_000).toByteArray());
+    for (int n = 0; n < written.size(); n++) {
+      for (int version = n % 2 == 0 ? 2 : 40; version > 0; version--) {
+        User.type(written.get(n), noise.substring(400 * version, 400 * (version + 1)));
+        written.get(n).endDelta();
+      }
+    }
+    federation.runFor(ofSeconds(30));
+
+    federation.heal(B);
+
+    federation.await("the short ones have come", () -> current(written, read, 0) == 20);
+    assertThat(current(written, read, 1)).isLessThan(5);
+    federation.await("so have the long ones", () -> current(written, read, 1) == 20);
+  }
+
+  /** Of the even or the odd ones. */
+  private static long current(
+      List<OpenConversation> written, List<OpenConversation> read, int remainder) {
+    return IntStream.range(0, read.size())
+        .filter(n -> n % 2 == remainder && read.get(n).version() == written.get(n).version())
+        .count();
+  }
 }

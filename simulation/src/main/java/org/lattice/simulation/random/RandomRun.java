@@ -198,6 +198,14 @@ public final class RandomRun {
             "shards split off",
             world.domains().getFirst().leader().shards().map().shards().size() - 1);
     world.tally().add("versions packed", StoredHistories.check(federation, world.checker()));
+    world.tally().add("versions bundled by nodes that still run", bundled());
+  }
+
+  private long bundled() {
+    return world.domains().stream()
+        .flatMap(domain -> domain.nodes().stream())
+        .mapToLong(node -> node.process().meters().counter("bundled_entries_sent", "").value())
+        .sum();
   }
 
   private void outage(Crowd crowd, Nemesis nemesis) {
