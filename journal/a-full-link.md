@@ -89,6 +89,21 @@ A split host's shards had up to 512 KiB of room in advance, and went on sending 
 
 With 12 KiB it was a little worse at 8, and alike at 4, where joined keystrokes only just fit.
 
+## Repairs and frames at full size: nothing built
+
+The slowest keystrokes of [the baseline](full-size-baseline.md) waited most in `relay, with repairs`, so we meant to repair sooner. Its counters say that repairs were few.
+
+| A second | Live frames | Their further copies | Sent once | Only acknowledging | Packets sent again |
+|---|---|---|---|---|---|
+| Giant 3, received by its busiest home | 2,300 | 2,359 | 53 | 89 | 5 |
+| The federation, all nodes | 216,000 | 215,000 | 18,000 | 29,000 | 989 |
+
+That is one packet in 200 to 700, where a p99 needs one keystroke in 100. So the rest were probably late and not lost, on machines where ten empty hops had a p99 of 95 ms. That is not shown, since a repair also holds up its conversation's later frames.
+The stage `late_on_link` and the counter `link_lone_frames` were added to tell.
+
+Of the federation's 9.6 frames a keystroke, 8.6 are 4.3 live ones and their copies. [One copy](redundancy.md) doubles the p99, and a keystroke needs a frame to its host and one to each domain that watches.
+Acknowledgements are 6%. So only joining, which costs time, would send much fewer.
+
 ## Still open
 
 - With a twelfth of the room even joined keystrokes do not fit. The crowd falls to a pace that has collapsed, and only gathering at the clients would help.
