@@ -80,3 +80,9 @@ The logs showed a bug: a guest often called an empty file damaged, and began aga
 1. The product at 6, with and without the double seat. Then sleeping between turns, at 8. And 6 with the advised three hosted shards and one home, which has not been run.
 2. Pass the parent's documents in memory to both halves of a split. Each copy now loads every busy one again, which by estimate is a third of the pause. In a profile the new index also took a third of the samples just then.
 3. A drained node hands over all of its leaderships at once. One at a time may be gentler. The cause of its 2.7 s was not found.
+
+## Each kind of seat is spread by itself
+
+Seats were only counted. In a run of the giant, nodes 0 to 2 kept four or five hosted copies each while others had one, and node 0 applied 16,000 versions a second against the mean of 11,000.
+There a hosted copy does three times a home's work, and in `giant.json` it is the other way round, so no fixed weight is right. Measured work is not known while a domain is set up, and moving under load costs typists.
+`SeatPlan` now evens out each kind, and then the sum. That is within one seat of the best whatever the weights. It gives up the lucky placing above, in which each home had a node to itself.

@@ -16,14 +16,20 @@ import org.lattice.domain.shard.ShardMap.Shard;
 
 /**
  * Chooses the next seat to move: off a node that is leaving, out of a zone that has two, or to a
- * node with fewer seats for its cores. Each move makes things strictly better, so moves come to an
+ * node with fewer seats for its cores, above all of that kind: a home and a hosted shard can differ
+ * threefold in their work, either way. Each move makes things strictly better, so moves come to an
  * end.
  */
 final class SeatPlan {
+  /** Enough that a node with two more of a kind gives one to a node with as many in all. */
+  private static final int KIND_WEIGHT = 2;
+
   private final Nodes nodes;
 
   /** As they will be when the moves under way are done. */
-  private final Multiset<Integer> seats = HashMultiset.create();
+  private final Multiset<Integer> homeSeats = HashMultiset.create();
+
+  private final Multiset<Integer> hostedSeats = HashMultiset.create();
 
   /** A node copies one store at a time. */
   private final Set<Integer> receiving = new HashSet<>();
@@ -45,6 +51,7 @@ final class SeatPlan {
     this.failed = failed;
     this.nodes = nodes;
     for (Shard shard : nodes.map().shards()) {
+      Multiset<Integer> seats = seatsLike(shard);
       seats.addAll(shard.nodes());
       Move move = shard.move();
       if (move != null && shard.hasGuest(move.getTo())) {
@@ -83,7 +90,9 @@ final class SeatPlan {
 
   private Optional<Option> best() {
     return options().stream()
-        .min(comparing(Option::reason).thenComparingDouble(option -> -load(option.from(), 0)));
+        .min(
+            comparing(Option::reason)
+                .thenComparingDouble(option -> -load(option.from(), option.shard(), 0)));
   }
 
   private List<Option> options() {
@@ -105,7 +114,7 @@ final class SeatPlan {
             .min(
                 comparing((Integer node) -> failed.contains(node))
                     .thenComparingLong(node -> clashes(shard, from, node))
-                    .thenComparingDouble(node -> load(node, 1))
+                    .thenComparingDouble(node -> load(node, shard, 1))
                     .thenComparing(receiving::contains))
             .orElse(from);
     if (to == from || receiving.contains(to) || !nodes.roll().canSpare(shard, from)) {
@@ -120,7 +129,7 @@ final class SeatPlan {
     } else if (present
         && fewerClashes == 0
         && shard.number() != ShardMap.ROOT
-        && load(to, 1) < load(from, 0)) {
+        && load(to, shard, 1) < load(from, shard, 0)) {
       options.add(new Option(shard, from, to, Reason.LOAD));
     }
   }
@@ -132,7 +141,14 @@ final class SeatPlan {
         .count();
   }
 
-  private double load(int node, int more) {
-    return (seats.count(node) + more) / (double) nodes.cores(node);
+  private Multiset<Integer> seatsLike(Shard shard) {
+    return shard.keys().hasFollowed() ? homeSeats : hostedSeats;
+  }
+
+  /** With so many more seats like that shard's. */
+  private double load(int node, Shard shard, int more) {
+    int all = homeSeats.count(node) + hostedSeats.count(node) + more;
+    int alike = seatsLike(shard).count(node) + more;
+    return (all + KIND_WEIGHT * alike) / (double) nodes.cores(node);
   }
 }

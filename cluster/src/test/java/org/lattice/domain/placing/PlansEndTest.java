@@ -93,6 +93,24 @@ class PlansEndTest {
         });
   }
 
+  @Test
+  void newNodesGetTheirShareOfEachKindOfSeat() {
+    forSeeds(
+        10,
+        model -> {
+          model.growToTwelveNodes(6, 9);
+          model.run(400);
+          assertThat(model.map.shards()).allMatch(shard -> shard.move() == null);
+          List<Integer> ofHomes =
+              model.map.homes().stream().flatMap(home -> home.nodes().stream()).toList();
+          for (int node = 0; node < 12; node++) {
+            int homes = Collections.frequency(ofHomes, node);
+            assertThat(homes).isBetween(1, 2);
+            assertThat(Collections.frequency(model.seated(), node) - homes).isBetween(2, 3);
+          }
+        });
+  }
+
   private static void forSeeds(int count, Consumer<Model> story) {
     for (int seed = 0; seed < count; seed++) {
       try {
@@ -153,8 +171,18 @@ class PlansEndTest {
       this.busy = busy;
       Shards.Builder row = map.row().toBuilder().clearPlacements();
       row.getMembersBuilderList().forEach(member -> member.setCores(4));
-      List<Long> starts = new ArrayList<>(List.of(0L, 1L, 2L));
-      LongStream.rangeClosed(0, 3).forEach(i -> starts.add(ShardKey.FIRST_HOSTED + i));
+      seatOnFirstNodes(row, 3, 3);
+    }
+
+    void growToTwelveNodes(int homes, int hosted) {
+      Shards.Builder row = Shards.newBuilder();
+      IntStream.range(0, 12).forEach(node -> row.addMembersBuilder().setNode(node).setCores(4));
+      seatOnFirstNodes(row, homes, hosted);
+    }
+
+    private void seatOnFirstNodes(Shards.Builder row, int homes, int hosted) {
+      List<Long> starts = new ArrayList<>(LongStream.range(0, homes).boxed().toList());
+      LongStream.rangeClosed(0, hosted).forEach(i -> starts.add(ShardKey.FIRST_HOSTED + i));
       for (int shard = 0; shard < starts.size() - 1; shard++) {
         row.addPlacementsBuilder()
             .setHolding(new KeyRange(starts.get(shard), starts.get(shard + 1)).heldBy(shard))
