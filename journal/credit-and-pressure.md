@@ -57,3 +57,9 @@ With the final rule for gathering, seeds 911-913 gave `steady` p99s of 5.5, 5.9 
 
 Removing the largest measured wait gained nothing, and the stages that remain do not add up to the 10 s between a submission and its saving.
 Our next guess, untested: a follower parks a live segment behind a bulk packet for the same conversation, and a full loop is slow to handle bulk.
+
+## A split domain asks each peer only for its own shards
+
+A home asked every peer for the most that any hosted shard wanted. In a run of the giant on robbed hosts, one slow node thus had all 1,000 peers gather for 400 ms or more: the median `delivered` was 457 ms, hosts held their pushes for 23, and nine frames in ten went in one copy.
+A link carries one figure, and a peer cannot tell shards apart. So the home now weights each shard's figure by its part of that peer's last ten or so submissions. A crowded conversation's shard is still relieved by its editors' domains,
+and an ordinary hosted shard by the domain's own typists, who make most of its work. A figure for each conversation would be exact, but needs a new field between domains and between siblings. `FullShardTest` has the story. It was not timed by itself.

@@ -31,6 +31,7 @@ import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Senders;
+import org.lattice.protocol.Protocols;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
@@ -189,13 +190,17 @@ public final class Junction {
     return shards.values().stream().allMatch(HostedShard::hasRoomToRecover);
   }
 
-  /** The most that any hosted shard asks for. */
-  public int gatherMillis() {
-    int millis = 0;
-    for (HostedShard shard : shards.values()) {
-      millis = Math.max(millis, shard.gatherMillis);
+  /**
+   * What the hosted shards ask for, each as far as the peer's edits go to it. A peer cannot tell
+   * them apart, so the most of them would let one slow shard delay everybody's typing.
+   */
+  public int gatherMillis(String peer) {
+    Crossing crossing = byPeer.get(peer);
+    double millis = 0;
+    for (Leg leg : crossing == null ? List.<Leg>of() : crossing.legs()) {
+      millis += leg.submitted * leg.shard.gatherMillis;
     }
-    return millis;
+    return (int) Math.min(millis, Protocols.LONGEST_GATHER_MILLIS);
   }
 
   public Publisher.Progress progress(String peer) {

@@ -23,6 +23,9 @@ final class Leg {
   /** How much of the peer's credit it has been given beyond its window. */
   long advanceBytes;
 
+  /** Its part of the peer's last ten or so submissions. */
+  double submitted;
+
   int unsent;
   boolean idle;
   boolean asksForSigners;

@@ -24,6 +24,8 @@ import org.lattice.trust.Signer;
  * dropped, and its next leader gets it from {@link Requests}. Each shard checks what it is given.
  */
 final class Routing {
+  private static final double LATEST_WEIGHT = 0.1;
+
   private final Ledger ledger;
   private final SignerGate signerGate;
   private final Link link;
@@ -113,8 +115,10 @@ final class Routing {
     for (SubmittedDelta delta : submission.getDeltasList()) {
       byHash(Interest.hash(delta.getConversation()), part -> part.setSubmission(submission));
     }
+    legs.forEach(leg -> leg.submitted *= 1 - LATEST_WEIGHT);
     parts.forEach(
         (leg, part) -> {
+          leg.submitted += part.hasSubmission() ? LATEST_WEIGHT : 0;
           if (leg.shard.session.isBehind()) {
             part.clearSubmission().clearCursors();
           } else if (part.hasSubmission() && leg.shard.needs(signer.id())) {

@@ -388,8 +388,9 @@ final class Peers implements Outside, Links.Handler {
   }
 
   @Override
-  public int gatherMillis() {
-    return Math.max(gatherMillis.getAsInt(), junction == null ? 0 : junction.gatherMillis());
+  public int gatherMillis(Link link) {
+    return Math.max(
+        gatherMillis.getAsInt(), junction == null ? 0 : junction.gatherMillis(link.peer()));
   }
 
   @Override

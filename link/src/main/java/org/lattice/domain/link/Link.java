@@ -586,7 +586,7 @@ public final class Link implements PeerChannel {
     @Override
     public void transmit(Header.Builder header, ByteString packet, int times, boolean spread) {
       if (connection != null) {
-        int gather = links.gatherMillis();
+        int gather = links.handler().gatherMillis(Link.this);
         connection.stamp(header, Links.dropsCopies(gather));
         header
             .setFrom(handshake.own())

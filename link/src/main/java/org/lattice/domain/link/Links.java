@@ -110,8 +110,8 @@ public final class Links implements PeerChannels {
     /** Whether either end hosts something for the other. */
     boolean exchangesEdits(Link link);
 
-    /** For how long peers should gather changes. */
-    int gatherMillis();
+    /** For how long that peer should gather changes. */
+    int gatherMillis(Link link);
 
     /** The highest rule level that this domain can follow. */
     int level();
@@ -264,10 +264,6 @@ public final class Links implements PeerChannels {
 
   Handler handler() {
     return handler;
-  }
-
-  int gatherMillis() {
-    return handler.gatherMillis();
   }
 
   static boolean dropsCopies(int gatherMillis) {
