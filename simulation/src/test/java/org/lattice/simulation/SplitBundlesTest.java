@@ -19,7 +19,8 @@ class SplitBundlesTest extends ShardStory {
     federation.heal(B);
     converge();
 
-    assertThat(count("bundled_entries_sent") - before).isEqualTo(40);
+    // The one that changed last is wanted, to compare its hash, unless its page comes first.
+    assertThat(count("bundled_entries_sent") - before).isBetween(39L, 40L);
   }
 
   @Test

@@ -348,7 +348,8 @@ final class Crossing {
    * On a full link it is too much, since a shard joins only what it may not send.
    */
   private void makeRoom(Leg leg) {
-    long advance = Math.min(MOST_ADVANCE_BYTES, link.creditBytes(Traffic.LIVE) / legs.size());
+    int shares = Math.max(1, legs.size()); // There may be only errands.
+    long advance = Math.min(MOST_ADVANCE_BYTES, link.creditBytes(Traffic.LIVE) / shares);
     if (link.isFull()) {
       advance = FULL_LINK_BYTES - InnerChannel.WINDOW_BYTES;
       if (leg.advanceBytes > advance) {
