@@ -99,7 +99,8 @@ The slowest keystrokes of [the baseline](full-size-baseline.md) waited most in `
 | The federation, all nodes | 216,000 | 215,000 | 18,000 | 29,000 | 989 |
 
 That is one packet in 200 to 700, where a p99 needs one keystroke in 100. So the rest were probably late and not lost, on machines where ten empty hops had a p99 of 95 ms. That is not shown, since a repair also holds up its conversation's later frames.
-The stage `late_on_link` and the counter `link_lone_frames` were added to tell.
+The stage `late_on_link` and the counter `link_lone_frames` were added to tell. In the next giant's peak, on calmer hosts, the homes' frames were 17-38 ms late at p99, and 0.4% had one copy.
+A crossing was then 42-55 ms of the slowest keystrokes, which is about the relay's own delay. After a node's loss, a third of the frames to one home had one copy.
 
 Of the federation's 9.6 frames a keystroke, 8.6 are 4.3 live ones and their copies. [One copy](redundancy.md) doubles the p99, and a keystroke needs a frame to its host and one to each domain that watches.
 Acknowledgements are 6%. So only joining, which costs time, would send much fewer.

@@ -45,8 +45,26 @@ A pack may expand 32 times, like a segment, since credit counts what arrives. A 
 | All `delivered`, p99 | 191 | **372, 385, 393** |
 | An open, until current: p99 of 30 | 1,227 | 1,197, 357, 1,289 |
 
-**Typing got slower there, in every second of the catch-up.** The real follower's loop was 14-17% busy. We suspect the stand-ins, of which about eight share a thread: they now take histories twice as fast, and each took up to half of that thread.
-That is not shown. The one scheduler now caps a thread's background work jointly, and puts live work first, but no run has been made with it.
+**Typing got slower there, in every second of the catch-up.** The real follower's loop was 14-17% busy. We suspect the stand-ins, of which about eight share a thread, and which now take histories twice as fast.
+
+With the scheduler, on 14 cores, 1,000 conversations and an outage of 15 s, one run each:
+
+| | Wants, 412b3e15 | Bundles, d433e881 |
+|---|---|---|
+| Caught up, s | 18.7 | 15.4 |
+| Through the relay, MB | 393 | 178 |
+| Live typists and their readers: p99 | 355, 379 | 489, 496 |
+| The median second's p99 | 150 | 188 |
+| An open, until current: p50, p99 of 30 | 3,087; 3,814 | 2,158; 2,344 |
+
+Those cores were full. The stand-ins took nine, about 0.9 ms for each history with their live work, and threads waited for 27 more. So the figures say what the rig does, and little about the host.
+
+`stale.json` at 3dff0f87, once, beside other work: caught up in 3.9 s, against 3.4 before. Live typists had a p99 of 143-148 ms in those seconds. Its one long history is wanted, and not bundled.
+
+## Opens before backlogs
+
+A returning domain asks at once for all that its users have open, and those took turns. An open that lacks 20 versions thus waited for a block of every long backlog. What lacks 32 versions or fewer now goes first.
+In `OpenBehindBacklogTest`, 19 of 20 backlogs came before the last of 20 short histories, and now under five do.
 
 ## The link's budget
 
