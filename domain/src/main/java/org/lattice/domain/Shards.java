@@ -2,6 +2,7 @@ package org.lattice.domain;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.lattice.domain.members.Reach;
 import org.lattice.domain.members.Slowness;
 import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.proto.ShardProto.CopyReport;
+import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.restore.Courier;
@@ -63,6 +65,7 @@ public final class Shards {
   private static final int CALL_CHANNEL = 2;
   private static final int INNER_CHANNEL = 3;
   private static final int PASSAGE_CHANNEL = 4;
+  private static final int FORMAT_WITH_TRUNKS = 6;
 
   private final Settings settings;
   private final IntFunction<ReplicaSettings> replicaSettings;
@@ -144,7 +147,7 @@ public final class Shards {
   /** On the root's loop. */
   public void start() {
     root().domain().start();
-    roll.whenResized(this::findSmallestHeap);
+    roll.whenRefitted(this::suitTheMembers);
     posts.start(machine.storedShards());
     gossip.start();
     slowness.start();
@@ -197,7 +200,7 @@ public final class Shards {
   }
 
   private void followMap() {
-    findSmallestHeap();
+    suitTheMembers();
     // Its number may be another node's by now, whose connections its own would displace.
     machine.reach(
         Stream.concat(map().members().stream(), own.formerFounders().stream())
@@ -206,6 +209,21 @@ public final class Shards {
     posts.follow();
     copies.values().forEach(copy -> copy.loop().execute(copy.domain()::nodeChanged));
     gossip.tellSoon();
+  }
+
+  private void suitTheMembers() {
+    findSmallestHeap();
+    // Three nodes have no tunnels, and too few other streams to pay for a trunk's hand-overs.
+    boolean grown = map().members().size() > ShardMap.SEATS;
+    machine.useTrunksTo(
+        map().members().stream()
+            .map(Member::getNode)
+            .filter(
+                node ->
+                    grown
+                        && node != settings.node()
+                        && roll.newestFormat(node) >= FORMAT_WITH_TRUNKS)
+            .collect(toSet()));
   }
 
   private void findSmallestHeap() {
@@ -266,7 +284,7 @@ public final class Shards {
             given.aside(),
             given.storage().store(),
             post,
-            post.seats().among(mesh.channel(NOTE_CHANNEL)),
+            post.seats().among(mesh.sharedChannel(NOTE_CHANNEL)),
             new Beside(shard, mesh, post),
             given.relays(),
             keyring,
@@ -294,7 +312,7 @@ public final class Shards {
     for (Gateway gateway : gateways) {
       int part = Mesh.FIRST_GATEWAY + gateways.indexOf(gateway);
       gateway.reachOut(
-          machine.mesh(part, gateway.loop()).channel(PASSAGE_CHANNEL),
+          machine.mesh(part, gateway.loop()).sharedChannel(PASSAGE_CHANNEL),
           Mesh.address(settings.node(), part),
           this::map);
     }
@@ -369,8 +387,8 @@ public final class Shards {
       this.post = post;
       this.shard = shard;
       this.calls = amongMembers(mesh.channel(CALL_CHANNEL));
-      this.inner = amongMembers(mesh.channel(INNER_CHANNEL));
-      this.passages = amongMembers(mesh.channel(PASSAGE_CHANNEL));
+      this.inner = amongMembers(mesh.sharedChannel(INNER_CHANNEL));
+      this.passages = amongMembers(mesh.sharedChannel(PASSAGE_CHANNEL));
     }
 
     @Override

@@ -66,7 +66,8 @@ public final class Handover {
     return passedBytes - takenBytes.get();
   }
 
-  private void announce() {
+  /** Has what was passed run without waiting for the end of this turn. */
+  void announce() {
     if (!tasks.isEmpty() && announced.compareAndSet(false, true)) {
       try {
         to.eventLoop().execute(this::runSlice);

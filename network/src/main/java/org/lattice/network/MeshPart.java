@@ -2,6 +2,8 @@ package org.lattice.network;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -13,6 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Mesh;
 import org.lattice.platform.Siblings;
+import org.lattice.platform.Slack;
 
 /**
  * One part's connections. Between parts 0 of a domain's first nodes, the lower-numbered node dials
@@ -37,6 +40,11 @@ final class MeshPart implements Mesh {
   private final NettyLoop loop;
   private final Map<Integer, Peer> peers = new HashMap<>();
   private final Map<Integer, Handover> locals = new HashMap<>();
+
+  /** By channel: those that it has sent something by the trunk. */
+  private final SetMultimap<Integer, Integer> byTrunk = HashMultimap.create();
+
+  private @Nullable Handover toTrunk;
   private final Siblings.@Nullable Receiver[] receivers =
       new Siblings.Receiver[TcpSiblings.CHANNELS];
 
@@ -53,23 +61,12 @@ final class MeshPart implements Mesh {
 
   @Override
   public Siblings channel(int channel) {
-    Objects.checkIndex(channel, TcpSiblings.CHANNELS);
-    return new Siblings() {
-      @Override
-      public void send(int to, byte[] message) {
-        MeshPart.this.send(channel, to, message);
-      }
+    return new Channel(channel);
+  }
 
-      @Override
-      public void flush() {
-        peers.values().forEach(Peer::flush);
-      }
-
-      @Override
-      public void listen(Receiver receiver) {
-        receivers[channel] = receiver;
-      }
-    };
+  @Override
+  public Siblings sharedChannel(int channel) {
+    return new SharedChannel(channel);
   }
 
   void dialFirstParts() {
@@ -90,10 +87,14 @@ final class MeshPart implements Mesh {
     return peers.computeIfAbsent(other, Peer::new);
   }
 
-  private void send(int channel, int to, byte[] message) {
+  private static void checkLength(byte[] message) {
     if (message.length > TcpSiblings.MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
     }
+  }
+
+  void send(int channel, int to, byte[] message) {
+    checkLength(message);
     if (Mesh.nodeOf(to) != Mesh.nodeOf(address)) {
       if (!node.isCut()) {
         peer(to).send(channel, message);
@@ -112,10 +113,80 @@ final class MeshPart implements Mesh {
     }
   }
 
-  private void deliver(int from, int channel, byte[] message) {
+  void deliver(int from, int channel, byte[] message) {
     Siblings.Receiver receiver = receivers[channel];
     if (receiver != null) {
       receiver.receive(from, message);
+    }
+  }
+
+  void lostTrunk(int channel, int otherNode) {
+    Siblings.Receiver receiver = receivers[channel];
+    for (int other : List.copyOf(byTrunk.get(channel))) {
+      if (Mesh.nodeOf(other) == otherNode && receiver != null) {
+        byTrunk.remove(channel, other);
+        receiver.disconnected(other);
+      }
+    }
+  }
+
+  private class Channel implements Siblings {
+    final int number;
+
+    Channel(int number) {
+      this.number = Objects.checkIndex(number, TcpSiblings.CHANNELS);
+    }
+
+    @Override
+    public void send(int to, byte[] message) {
+      MeshPart.this.send(number, to, message);
+    }
+
+    @Override
+    public void flush() {
+      peers.values().forEach(Peer::flush);
+      if (toTrunk != null) {
+        toTrunk.announce();
+      }
+    }
+
+    @Override
+    public void listen(Receiver receiver) {
+      receivers[number] = receiver;
+    }
+  }
+
+  /** Sends by the trunk where there is one. It hears both ways. */
+  private final class SharedChannel extends Channel {
+    SharedChannel(int number) {
+      super(number);
+    }
+
+    @Override
+    public void send(int to, byte[] message) {
+      send(to, message, 0);
+    }
+
+    @Override
+    public void sendAtLeisure(int to, byte[] message) {
+      send(to, message, loop.slackNanos(Slack.TUNNEL));
+    }
+
+    private void send(int to, byte[] message, long gapNanos) {
+      Trunk trunk = node.trunkTo(Mesh.nodeOf(to));
+      if (trunk == null) {
+        super.send(to, message);
+        return;
+      }
+      byte[] wrapped = Trunk.wrap(part, Mesh.partOf(to), message);
+      checkLength(wrapped);
+      byTrunk.put(number, to);
+      if (toTrunk == null) {
+        toTrunk = new Handover(loop, trunk.loop());
+      }
+      if (toTrunk.waitingBytes() < Trunk.MOST_WAITING_BYTES) {
+        toTrunk.pass(() -> trunk.send(number, Mesh.nodeOf(to), wrapped, gapNanos), wrapped.length);
+      }
     }
   }
 

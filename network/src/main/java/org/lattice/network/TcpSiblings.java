@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -18,6 +20,7 @@ import org.lattice.platform.Siblings;
 /**
  * A node's channels to the other nodes of its domain. Each pair of parts has a connection of its
  * own, on the parts' own loops, so that none waits for another's messages. All arrive at one port.
+ * Their shared channels may go by the {@link Trunk} instead.
  *
  * <p>A channel keeps its messages in order and does not wait for another channel's. Messages for a
  * part that cannot be reached, or is far behind, are dropped.
@@ -49,6 +52,8 @@ public final class TcpSiblings {
   private final Security security;
   private final Map<Integer, MeshPart> parts = new ConcurrentHashMap<>();
   private final MeshPart first;
+  private volatile @Nullable Trunk trunk;
+  private volatile Set<Integer> trunkNodes = Set.of();
   private volatile boolean cut;
   private volatile Map<Integer, InetSocketAddress> learnt = Map.of();
 
@@ -86,6 +91,18 @@ public final class TcpSiblings {
     learnt = Map.copyOf(nodes);
   }
 
+  /** Before {@link #start}. The loop should never be held up, since all parts depend on it. */
+  public void runTrunkOn(NettyLoop loop) {
+    MeshPart own = new MeshPart(this, Trunk.PART, loop);
+    parts.put(Trunk.PART, own);
+    trunk = new Trunk(this, own);
+  }
+
+  /** The other nodes to which shared channels go by the trunk. They must run one. Any thread. */
+  public void setTrunkNodes(Set<Integer> nodes) {
+    trunkNodes = Set.copyOf(nodes);
+  }
+
   /** A fault for tests: while cut, every message to or from this node is lost. Any thread. */
   public void setCut(boolean cut) {
     this.cut = cut;
@@ -118,6 +135,14 @@ public final class TcpSiblings {
 
   @Nullable MeshPart localPart(int part) {
     return parts.get(part);
+  }
+
+  Collection<MeshPart> localParts() {
+    return parts.values();
+  }
+
+  @Nullable Trunk trunkTo(int node) {
+    return trunkNodes.contains(node) ? trunk : null;
   }
 
   Endpoint endpoint(NettyLoop loop, String parts) {

@@ -15,6 +15,14 @@ public interface Mesh {
   /** Its peers are numbered by {@link #address}. Channels do not hear each other. */
   Siblings channel(int channel);
 
+  /**
+   * The same, for many small messages. They may share a connection with other parts' messages,
+   * which costs them a little time and saves most of their writes.
+   */
+  default Siblings sharedChannel(int channel) {
+    return channel(channel);
+  }
+
   /** That of part 0 is the node's own number. */
   static int address(int node, int part) {
     checkArgument(node >= 0 && node < MOST_NODES, "there is no node %s", node);

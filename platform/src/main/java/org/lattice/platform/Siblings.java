@@ -7,6 +7,11 @@ package org.lattice.platform;
 public interface Siblings {
   void send(int node, byte[] message);
 
+  /** The same, in the same order, for one that may wait for {@link Slack#TUNNEL}. */
+  default void sendAtLeisure(int node, byte[] message) {
+    send(node, message);
+  }
+
   /** Writes what was sent now, instead of at the end of the turn. For before long work. */
   default void flush() {}
 

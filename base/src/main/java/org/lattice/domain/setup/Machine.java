@@ -35,6 +35,9 @@ public interface Machine {
   /** These are the domain's nodes now. */
   default void reach(List<Member> members) {}
 
+  /** {@link Mesh#sharedChannel}s to each of these other nodes should share one connection. */
+  default void useTrunksTo(Set<Integer> nodes) {}
+
   /** The shards that have storage here, apart from the root. */
   Set<Integer> storedShards();
 

@@ -19,6 +19,14 @@ public record Renumbered(Siblings channel, IntUnaryOperator outward, IntUnaryOpe
   }
 
   @Override
+  public void sendAtLeisure(int peer, byte[] message) {
+    int there = outward.applyAsInt(peer);
+    if (there >= 0) {
+      channel.sendAtLeisure(there, message);
+    }
+  }
+
+  @Override
   public void flush() {
     channel.flush();
   }

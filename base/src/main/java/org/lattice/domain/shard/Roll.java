@@ -20,8 +20,9 @@ public final class Roll {
   private final Map<Integer, NodeReport> reports = new HashMap<>();
   private final Map<Integer, Long> heardNanos = new HashMap<>();
   private final Map<Integer, Long> heapBytes = new HashMap<>();
+  private final Map<Integer, Integer> newestFormats = new HashMap<>();
   private final Map<Integer, Long> spareBytes = new ConcurrentHashMap<>();
-  private Runnable resized = () -> {};
+  private Runnable refitted = () -> {};
   private Runnable listener = () -> {};
 
   public Roll(Loop loop) {
@@ -33,9 +34,9 @@ public final class Roll {
     listener = heard;
   }
 
-  /** For when a node names another heap than before. */
-  public void whenResized(Runnable task) {
-    resized = task;
+  /** For when a node names another heap or newest format than before. */
+  public void whenRefitted(Runnable task) {
+    refitted = task;
   }
 
   public void heard(int node, NodeReport report) {
@@ -45,9 +46,11 @@ public final class Roll {
           report.getCopiesList().stream().mapToLong(CopyReport::getBytes).max().orElse(0);
       spareBytes.put(node, report.getFreeBytes() - StoreFiles.reserveBytes(largest));
     }
-    if (heapBytes(node) != report.getHeapBytes()) {
+    if (heapBytes(node) != report.getHeapBytes()
+        || newestFormat(node) != report.getNewestFormat()) {
       heapBytes.put(node, report.getHeapBytes());
-      resized.run();
+      newestFormats.put(node, report.getNewestFormat());
+      refitted.run();
     }
     heardNanos.put(node, loop.nanos());
     listener.run();
@@ -65,6 +68,11 @@ public final class Roll {
   /** As the node last said, even if it is absent now. 0 if it never did. */
   public long heapBytes(int node) {
     return heapBytes.getOrDefault(node, 0L);
+  }
+
+  /** The same, for the newest format that its release can read. */
+  public int newestFormat(int node) {
+    return newestFormats.getOrDefault(node, 0);
   }
 
   /** For any thread: what its disk had beyond its reserve, when it last could say. */

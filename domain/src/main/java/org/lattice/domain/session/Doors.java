@@ -94,7 +94,6 @@ public final class Doors implements Tunnels.Owner {
       tunnel.close();
       return;
     }
-    tunnel.setLeisurely(!serving.keys().hasFollowed());
     Door door = new Door(this, true, _ -> new OutwardItems(loop, tunnel));
     tunnel.listen(item -> receive(door, InwardItems.read(item)), () -> remove(door));
     add(door);

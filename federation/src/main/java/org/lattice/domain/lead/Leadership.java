@@ -452,8 +452,11 @@ public final class Leadership implements Ledger.Listener {
     nextBytes = 0;
     if (leaderNode == seats.own()) {
       receive(note);
-    } else if (leaderNode != ReplicatedLog.NO_LEADER) {
+    } else if (leaderNode != ReplicatedLog.NO_LEADER && ledger.keys().hasFollowed()) {
       environment.siblings().send(leaderNode, note.toByteArray());
+    } else if (leaderNode != ReplicatedLog.NO_LEADER) {
+      // What concerns a hosted conversation crosses the relay once at most.
+      environment.siblings().sendAtLeisure(leaderNode, note.toByteArray());
     }
   }
 }

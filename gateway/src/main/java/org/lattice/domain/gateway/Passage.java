@@ -276,10 +276,6 @@ final class Passage {
   private void begin(ToGateway.Serving serving) {
     generation = serving.generation();
     keys = serving.keys();
-    if (tunnel != null) {
-      // What concerns a hosted conversation crosses the relay once at most.
-      tunnel.setLeisurely(!keys.hasFollowed());
-    }
     accountsIndex = 0;
     givesSigns = !isLocal();
     signNanos = nanos();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.lattice.document.Delta;
 import org.lattice.document.Levels;
 import org.lattice.document.MalformedException;
+import org.lattice.document.Names;
 import org.lattice.domain.inbox.NewsMark;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.PassageProto.Inward;
@@ -15,7 +16,13 @@ public record InwardItems(Tunnel tunnel) implements Outlet<ToShard> {
 
   @Override
   public void send(ToShard message) {
-    tunnel.send(encode(message));
+    // Only a delta for another host must cross the relay twice.
+    if (message instanceof ToShard.Submit submit
+        && !Names.isAt(submit.delta().writer().author(), Names.hostOf(submit.conversation()))) {
+      tunnel.send(encode(message));
+    } else {
+      tunnel.sendAtLeisure(encode(message));
+    }
   }
 
   @Override

@@ -40,7 +40,11 @@ public final class OutwardItems implements Outlet<ToGateway> {
   @Override
   public void send(ToGateway message) {
     largestBytes = Math.min(largestBytes, tunnel.unsentBytes());
-    tunnel.send(encode(message));
+    if (message instanceof ToGateway.Update update && !update.local()) {
+      tunnel.send(encode(message));
+    } else {
+      tunnel.sendAtLeisure(encode(message));
+    }
     if (tunnel.unsentBytes() > MOST_BYTES + largestBytes) {
       loop.execute(tunnel::fail);
     }

@@ -11,7 +11,6 @@ import org.lattice.domain.proto.PassageProto.TunnelPacket;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Mesh;
-import org.lattice.platform.Slack;
 
 /**
  * Two streams of items between parts of different nodes. Items arrive once and in order, until the
@@ -34,11 +33,12 @@ public final class Tunnel {
   private final Queue<MessageLite> unsent = new ArrayDeque<>();
   private final Queue<Runnable> afterSending = new ArrayDeque<>(0);
   private final Runnable flush = this::flush;
-  private final Alarm gap;
   private Consumer<ByteString> items = _ -> {};
   private Runnable failed = () -> {};
-  private boolean leisurely;
-  private long flushedNanos;
+
+  /** Some unsent item has no time to spare. */
+  private boolean pressing;
+
   private boolean opens;
   private boolean ended;
   private boolean flushDue;
@@ -72,8 +72,6 @@ public final class Tunnel {
     this.address = address;
     this.id = id;
     this.tick = new Alarm(loop, this::tick);
-    this.gap = new Alarm(loop, flush);
-    this.flushedNanos = loop.nanos();
     tick.roughlyWithin(limits.tickNanos());
   }
 
@@ -90,6 +88,12 @@ public final class Tunnel {
 
   /** An item has a few megabytes at most. Nothing is called back before this returns. */
   public void send(MessageLite item) {
+    pressing = true;
+    sendAtLeisure(item);
+  }
+
+  /** The same, for one that may wait for others in the mesh. */
+  public void sendAtLeisure(MessageLite item) {
     if (!ended) {
       unsent.add(item);
       unsentBytes += ITEM_BYTES + item.getSerializedSize();
@@ -100,11 +104,6 @@ public final class Tunnel {
   /** A note to the same part of another node, outside any tunnel. It may be lost. */
   public void noteBeside(int node, MessageLite note) {
     tunnels.note(Mesh.address(node, Mesh.partOf(address)), note.toByteString());
-  }
-
-  /** Its items have time to spare, so a busy thread may gather those of several turns. */
-  public void setLeisurely(boolean now) {
-    leisurely = now;
   }
 
   /** What has yet to be sent. Its user keeps this bounded. */
@@ -194,24 +193,19 @@ public final class Tunnel {
 
   private void sendPacketSoon() {
     packetDue = true;
+    pressing = true;
     flushSoon();
   }
 
   private void flushSoon() {
     if (!flushDue) {
       flushDue = true;
-      long wait = leisurely ? flushedNanos + loop.slackNanos(Slack.TUNNEL) - loop.nanos() : 0;
-      if (wait > 0 && unsentBytes < PACKET_BYTES) {
-        gap.after(wait);
-      } else {
-        loop.atEndOfTurn(flush);
-      }
+      loop.atEndOfTurn(flush);
     }
   }
 
   void flush() {
     flushDue = false;
-    flushedNanos = loop.nanos();
     while (!ended && (packetDue || canSend())) {
       TunnelPacket.Builder packet =
           TunnelPacket.newBuilder()
@@ -229,8 +223,9 @@ public final class Tunnel {
       packetDue = false;
       sentSinceTick = true;
       reportedBytes = takenBytes;
-      tunnels.send(address, packet);
+      tunnels.send(address, packet, pressing);
     }
+    pressing &= !unsent.isEmpty();
     tellIfSent();
   }
 

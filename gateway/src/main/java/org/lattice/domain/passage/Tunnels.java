@@ -48,7 +48,7 @@ public final class Tunnels implements Siblings.Receiver {
 
   /** It may be lost. */
   public void note(int address, ByteString note) {
-    send(address, TunnelPacket.newBuilder().setNote(note));
+    send(address, TunnelPacket.newBuilder().setNote(note), true);
   }
 
   @Override
@@ -79,13 +79,18 @@ public final class Tunnels implements Siblings.Receiver {
     return windows.computeIfAbsent(address, _ -> new SharedWindow());
   }
 
-  void send(int address, TunnelPacket.Builder packet) {
-    mesh.send(address, packet.build().toByteArray());
+  void send(int address, TunnelPacket.Builder packet, boolean pressing) {
+    byte[] message = packet.build().toByteArray();
+    if (pressing) {
+      mesh.send(address, message);
+    } else {
+      mesh.sendAtLeisure(address, message);
+    }
   }
 
   void close(int address, long id) {
     open.remove(id);
-    send(address, TunnelPacket.newBuilder().setTunnel(id).setEnds(true));
+    send(address, TunnelPacket.newBuilder().setTunnel(id).setEnds(true), true);
   }
 
   private Tunnel add(int address, long id) {

@@ -5,13 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.lattice.platform.Slack;
+import org.lattice.platform.Siblings;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedNetwork;
 import org.lattice.platform.simulated.SimulatedProcess;
@@ -47,29 +46,36 @@ final class TunnelTest implements Tunnels.Owner {
   }
 
   @Test
-  void onlyABusyThreadGathersTurnsAndOnlyForALeisurelyTunnel() {
-    tunnel.setLeisurely(true);
-    assertThat(packetsForAThousandTurns()).isGreaterThanOrEqualTo(1000);
+  void onlyAPacketWithAnUpdateThatCrossedTheRelayPresses() {
+    List<Boolean> pressing = new ArrayList<>();
+    Siblings mesh =
+        new Siblings() {
+          @Override
+          public void send(int node, byte[] message) {
+            pressing.add(true);
+          }
 
-    sender.setTaskCost(Duration.ofNanos(600_000));
-    var _ = packetsForAThousandTurns();
-    assertThat(packetsForAThousandTurns())
-        .isLessThan(ofSeconds(2).toNanos() / Slack.TUNNEL.mostNanos() + 10);
+          @Override
+          public void sendAtLeisure(int node, byte[] message) {
+            pressing.add(false);
+          }
 
-    tunnel.setLeisurely(false);
-    assertThat(packetsForAThousandTurns()).isGreaterThan(900);
-    scheduler.runFor(ofSeconds(1));
-    assertThat(received).hasSize(4000);
-  }
+          @Override
+          public void listen(Receiver receiver) {}
+        };
+    var items =
+        new OutwardItems(sender, new Tunnels(sender, mesh, Tunnel.Limits.PASSAGE, this).open(1));
+    scheduler.runFor(ofMillis(1));
+    pressing.clear();
+    ToGateway local = update(2, 1);
+    ToGateway crossed = update(1, 1);
 
-  private long packetsForAThousandTurns() {
-    long before = network.messagesSent();
-    for (int i = 0; i < 1000; i++) {
-      sender.execute(() -> {});
-      sender.execute(() -> out.send(update(1, 1)));
-      scheduler.runFor(ofMillis(2));
+    for (var turn : List.of(List.of(local), List.of(crossed, local), List.of(local, local))) {
+      turn.forEach(items::send);
+      scheduler.runFor(ofMillis(1));
     }
-    return network.messagesSent() - before;
+
+    assertThat(pressing).containsExactly(false, true, false);
   }
 
   @Test
