@@ -37,6 +37,9 @@ public final class Slowness {
   /** A host robs one machine after another, and each verdict moves leaders and clients. */
   private static final long ABSENCE_MEMORY_NANOS = 300 * SECOND;
 
+  /** A node that loses this much need not wait until another's rest is over, or forgotten. */
+  private static final double DIRE_SHARE = 0.5;
+
   private static final long ABSENCE_REST_NANOS = 120 * SECOND;
 
   private static final int NODES_PER_ABSENT = 10;
@@ -129,7 +132,10 @@ public final class Slowness {
     double share = absent.getAsDouble();
     long ahead = others().filter(node -> isAhead(node, share)).count();
     int most = Math.max(1, map.get().members().size() / NODES_PER_ABSENT);
-    return ahead < most && (slow || fullestShare() >= SHORT_SHARE * (1 - share)) ? share : 0;
+    boolean hasCause =
+        fullestShare() >= SHORT_SHARE * (1 - share)
+            && others().filter(roll::isSlow).count() < 2L * most;
+    return ahead < most && (slow || hasCause) ? share : 0;
   }
 
   /** Of all its cores, or of one shard's thread. */
@@ -147,6 +153,9 @@ public final class Slowness {
   /** Of two that have left at the same moment, the lower number stays away. */
   private boolean isAhead(int node, double share) {
     NodeReport its = roll.report(node);
+    if (share >= DIRE_SHARE && its != null && its.getStalled() < SLOW_SHARE) {
+      return false;
+    }
     return slow
         ? roll.isSlow(node) && node < self
         : slowNanos.containsKey(node) || (its != null && its.getStalled() > share);

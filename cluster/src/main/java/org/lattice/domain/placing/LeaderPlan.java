@@ -30,6 +30,9 @@ final class LeaderPlan {
   /** Of a node's cores. */
   private static final double FULL_SHARE = 0.8;
 
+  /** A node that is kept from running for this much more of the time would lead worse. */
+  private static final double MORE_STALLED = 0.15;
+
   private final Nodes nodes;
   private final ListMultimap<Integer, Shard> led =
       MultimapBuilder.treeKeys().arrayListValues().build();
@@ -50,9 +53,14 @@ final class LeaderPlan {
     return next(_ -> true);
   }
 
-  /** None while a shard has no leader or is moving, since the counts are about to change. */
+  /**
+   * None while a shard has no leader or is moving, since the counts are about to change. Nor just
+   * after a loss, which fills the survivors for a moment, and has held up enough.
+   */
   private Optional<HandOver> next(Predicate<Shard> movable) {
-    if (led.containsKey(-1) || nodes.map().shards().stream().anyMatch(one -> one.move() != null)) {
+    if (led.containsKey(-1)
+        || (nodes.haveJustLostOne() && nodes.areBusy())
+        || nodes.map().shards().stream().anyMatch(one -> one.move() != null)) {
       return Optional.empty();
     }
     return led.keySet().stream()
@@ -110,6 +118,7 @@ final class LeaderPlan {
   private boolean mayTake(Shard shard, int from, int node) {
     return shard.number() != ShardMap.ROOT
         && nodes.mayLead(node)
+        && nodes.stalled(node) < nodes.stalled(from) + MORE_STALLED
         && !nodes.handicap(shard, node).isWorseThan(nodes.handicap(shard, from))
         && nodes.roll().seat(node, shard).getReady();
   }

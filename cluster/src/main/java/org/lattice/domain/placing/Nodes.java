@@ -18,6 +18,10 @@ record Nodes(ShardMap map, Roll roll) {
   /** A younger process has compiled too little of its code to lead well. */
   private static final long WARM_MILLIS = 30_000;
 
+  /** The others take over a lost node's work well within this. */
+  private static final long LOSS_NANOS = 60 * SECOND;
+
+  private static final int BUSY_EDITS_PER_SECOND = 500;
   private static final long SPARE_BYTES = 512 << 20;
 
   /** Those that may be given copies. */
@@ -56,6 +60,23 @@ record Nodes(ShardMap map, Roll roll) {
   double busy(int node) {
     NodeReport report = roll.report(node);
     return report == null ? 1 : report.getBusy();
+  }
+
+  /** The share of the last seconds for which it was kept from running. */
+  double stalled(int node) {
+    NodeReport report = roll.report(node);
+    return report == null ? 1 : report.getStalled();
+  }
+
+  /** Whether an interruption would hold up many. */
+  boolean areBusy() {
+    return map.shards().stream().mapToLong(this::editsPerSecond).sum() >= BUSY_EDITS_PER_SECOND;
+  }
+
+  boolean haveJustLostOne() {
+    return map.members().stream()
+        .map(Member::getNode)
+        .anyMatch(node -> roll.report(node) == null && roll.silentNanos(node) < LOSS_NANOS);
   }
 
   boolean shareZone(int node, int other) {

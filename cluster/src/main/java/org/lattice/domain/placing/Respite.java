@@ -15,7 +15,6 @@ import org.lattice.platform.Loop;
  */
 final class Respite {
   private static final long NANOS = 1500 * MILLI;
-  private static final int BUSY_EDITS_PER_SECOND = 500;
 
   /** So many resume at other copies without delaying anyone. */
   private static final int FEW_CLIENTS = 200;
@@ -36,7 +35,7 @@ final class Respite {
 
   /** Some shard is being interrupted. */
   void begin(Nodes nodes) {
-    if (isBusy(nodes)) {
+    if (nodes.areBusy()) {
       endNanos = loop.nanos() + NANOS;
     }
   }
@@ -51,12 +50,7 @@ final class Respite {
     return report != null
         && nodes.isLeaving(node)
         && report.getClients() > FEW_CLIENTS
-        && isBusy(nodes)
+        && nodes.areBusy()
         && loop.nanos() - awaitedNanos.computeIfAbsent(node, _ -> loop.nanos()) < CLIENTS_NANOS;
-  }
-
-  private static boolean isBusy(Nodes nodes) {
-    return nodes.map().shards().stream().mapToLong(nodes::editsPerSecond).sum()
-        >= BUSY_EDITS_PER_SECOND;
   }
 }

@@ -90,6 +90,18 @@ class SlownessTest implements Slowness.Owner {
     assertThat(isSlowAmong(all, 0.45)).isEqualTo(slow);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 1, true", "0.4, 1, false", "0.1, 2, false"})
+  void aNodeThatLosesMostOfItsTimeMayJoinOneThatIsOnlyResting(
+      float theirs, int away, boolean slow) {
+    NodeReport well = NodeReport.newBuilder().setBusy(0.5f).build();
+    List<NodeReport> all = new ArrayList<>(Collections.nCopies(12 - away, well));
+    all.addAll(
+        Collections.nCopies(away, well.toBuilder().setStalled(theirs).setSlow(true).build()));
+
+    assertThat(isSlowAmong(all, 0.6)).isEqualTo(slow);
+  }
+
   private boolean isSlowAmong(NodeReport each, double absent) {
     return isSlowAmong(Collections.nCopies(ShardMap.SEATS, each), absent);
   }

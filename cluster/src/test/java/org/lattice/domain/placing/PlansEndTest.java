@@ -68,6 +68,33 @@ class PlansEndTest {
   }
 
   @Test
+  void noLeaderMovesInTheMinuteAfterALoss() {
+    Model model = new Model(1);
+    model.crowdHomesOnOneNode(0.9f);
+    model.report();
+    model.dead = 3;
+
+    model.scheduler.runFor(ofSeconds(30));
+    model.settleLeaders();
+    assertThat(model.leaders.values()).containsOnly(0);
+
+    model.scheduler.runFor(ofSeconds(31));
+    model.settleLeaders();
+    assertThat(model.leaders.values()).contains(1, 2);
+  }
+
+  @Test
+  void noShardIsHandedToANodeThatIsRobbed() {
+    Model model = new Model(1);
+    model.crowdHomesOnOneNode(0.9f);
+    model.robbed = 1;
+
+    model.settleLeaders();
+
+    assertThat(model.leaders.values()).containsOnly(0, 2);
+  }
+
+  @Test
   void aDrainEndsThoughAnotherNodeDiesOnTheWay() {
     forSeeds(
         40,
@@ -136,6 +163,7 @@ class PlansEndTest {
     int dead = NOBODY;
     int unableToCopy = NOBODY;
     int withoutRelay = NOBODY;
+    int robbed = NOBODY;
     float busy;
 
     Model(int seed) {
@@ -252,6 +280,7 @@ class PlansEndTest {
         int node = member.getNode();
         NodeReport.Builder report =
             NodeReport.newBuilder().setSelf(member).setUpMillis(60_000).setBusy(busy);
+        report.setStalled(node == robbed ? 0.4f : 0.1f);
         for (Shard shard : map.shards()) {
           if (shard.nodes().contains(node)) {
             report
@@ -260,6 +289,7 @@ class PlansEndTest {
                 .setRole(Role.SEAT)
                 .setReady(true)
                 .setBusy(busy)
+                .setEditsPerSecond((int) (busy * 10_000))
                 .setRelays(node == withoutRelay ? 0 : 1)
                 .setLeading(leaders.getOrDefault(shard.number(), NOBODY) == node);
           }
