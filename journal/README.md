@@ -132,6 +132,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | A second socket was built after all: [standby-sockets](standby-sockets.md). |
 | [Standby sockets, and resuming the idle last](standby-sockets.md) | |
+| [Losing a node at full size](losing-a-node-at-full-size.md) | |
 | [Why others wait when readers arrive](arrivals-on-one-machine.md) | |
 
 ## A node's time and memory
