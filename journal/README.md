@@ -147,6 +147,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The gateway](the-gateway.md) | Watchers and tokens have changed: [remote-passages](remote-passages.md). |
 | [Sockets that use other nodes' copies](remote-passages.md) | |
 | [A keystroke's hops inside a large domain](a-keystrokes-hops.md) | |
+| [One trunk for each pair of nodes](one-trunk-for-each-pair.md) | |
 | [HTTP calls at a node that lacks their shard](calls-at-any-node.md) | |
 | [What still differed for users of a grown domain](users-of-a-grown-domain.md) | |
 | [Splitting by itself, for load and for size](splitting-by-itself.md) | |

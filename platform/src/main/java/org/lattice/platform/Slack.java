@@ -20,7 +20,7 @@ public enum Slack {
   /** The same while only edits wait that no other domain sees. */
   LOCAL_ROUND(20),
 
-  /** From one packet to the next, between a gateway and another node's copy of a hosted shard. */
+  /** From one write to the next between two nodes, while nothing that crosses the relay waits. */
   TUNNEL(6),
 
   /** Before a client is written an update that has crossed no relay. */
