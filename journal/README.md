@@ -104,7 +104,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Sealing frames between domains](sealed-frames.md) | |
 | [One signature a round](one-signature-a-round.md) | Waiting for the round: [signing-at-once](signing-at-once.md). |
 | [Signing at once](signing-at-once.md) | |
-| [Checking less: once for a domain, or tags for authors](authors-tags.md) | |
+| [Checking less: once for a domain, or tags for authors](authors-tags.md) | Both were then built: the next two entries. |
+| [What following costs, and checking once](checking-once.md) | |
+| [Tags for authors, and tables for each key](tags-and-tables.md) | |
 | [When to check followed history](checking-followed-history.md) | |
 | [Dishonest peers](dishonest-peers.md) | |
 | [A host's word for a root](a-hosts-word-for-a-root.md) | |
