@@ -40,3 +40,16 @@ The note passes no copy's checks, so it is only for what none could refuse:
 | The leader | Its lease, a token that may write there, an author who takes part, and a writer that has no refusal. The delta is not the writer's first, and only edits text. |
 
 `ShortcutTest` cuts the usual way, and shows what gets through. `PassageRunTest` has a variant with followed conversations, of which 25 seeds passed with 561 shortcuts among faults.
+
+## What it gains
+
+Six nodes with one home, 4 ms each way between them, and 425 keystrokes a second, all in followed conversations. About half of the clients are at a node with a copy, and gain nothing.
+The machine was crowded with other work, the builds differ by [the trunk](one-trunk-for-each-pair.md) and shorter rounds too, and a second run with the shortcut never finished its setup.
+
+| In order, ms | From the gateway to the leader, typically | In the slowest 1% | `saved`: p50, p99 |
+|---|---|---|---|
+| Without | 7.0 | 9.7 | 95, 111 |
+| With | 4.5 | 15.4 | 98, 127 |
+| Without | 7.7 | 16.2 | 103, 131 |
+
+So the hop is gone, but **no gain in the whole is shown.** On twelve busy nodes, that stretch took 1.7-2.1 ms for the slowest 1% of local deliveries in the two runs without a trunk. We have no such run without the shortcut.

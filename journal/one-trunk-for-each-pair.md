@@ -39,6 +39,8 @@ The trunks waited up to 8 ms here. The load tool was full in all four, so their 
 
 So the trunk halves the packets between nodes, saves 6% of the CPU and a sixth of the shards' loops, and costs about a millisecond a hop. It is a loss for a keystroke on idle machines with a good network, and was chosen because the leaders' loops and the packets are what fill first.
 
+The product also has the homes' notes on the trunk. It has kept every promise in one run of twelve nodes, one with an added, a drained and a killed node, and one with nodes of 0.5.0, all on a machine too crowded for timing.
+
 **Making everything wait** was tried first, with writes at least 3 ms apart and turns of 2 ms, at a third of that load. Packets fell from 4,470 to 2,360 and cores from 7.4 to 6.9, but the p99 of `saved` rose from 127 to 150 ms. One run each.
 
 ## What was planned, and not built

@@ -51,7 +51,7 @@ Encoding and decoding were timed as thread time, in turns of 100 messages, twice
 The rest is arithmetic. With viewers at four gateways, a keystroke costs 4-9 µs and 1 KB, so 50,000 a second take under half a core of 48.
 The packets cost more than their contents. 24 gateways, 12 remote shards each and 200 rounds a second make 58,000 writes outward, and up to 37,000 inward.
 At 14-27 µs a write, and about half as much for the read, that is two to four cores. So a cheaper encoding would gain little.
-One tunnel for each node would halve the outward writes, and cost each keystroke two more hand-overs between threads. That is the next thing to try.
+One tunnel for each node would halve the outward writes, and cost each keystroke two more hand-overs between threads. That [was built later](one-trunk-for-each-pair.md).
 
 ## What it costs a client
 
