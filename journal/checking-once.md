@@ -78,6 +78,17 @@ A leader wakes 1,400 times a second, and a follower 600. So switches took turns 
 
 **Each 1% of CPU costs most of a millisecond of p99,** which is the main goal, so none was kept. We had expected the second row to cost nothing. In another run, reading the relay's socket only every 2, 4 or 7 ms took the leader from 300 to 278, 267 and 250. Its delay was not timed.
 
+## The crowd as it is
+
+`hot.json --focus 0,3 --node-cores 1 --phases 1 --max-seconds 25` on 1886db30, one run each. The host and one follower were real, so many `delivered` samples crossed the relay only once, and `saved` is the stricter figure.
+
+| p99, ms | `delivered` | `saved` | Goal | The leaders' cores: host, follower |
+|---|---|---|---|---|
+| Plain | 118 | 125 | 135 | 0.62, 0.46 |
+| `--like-browsers` | 120 | 129 | 150 | 0.57, 0.45 |
+
+All 30 domains were not run.
+
 ## A crowd at four times the rate
 
 `hot.json` with 90 editors at 8,000 actions a second, `--focus 0,3 --node-cores 1`, one run each. The load tool lagged in both, and the host stole two to three cores of 14.
