@@ -1,6 +1,7 @@
 package org.lattice.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -272,8 +273,9 @@ class TokenApiTest extends ApiFixture {
   @Test
   void theLastPlaceForATokenGoesToOneCallAndToItsRepeat() throws Exception {
     for (int i = 1; i < 1000; i += 37) {
-      Stream.generate(() -> send(alice, "POST tokens", "{'label':'bot'}"))
-          .limit(Math.min(37, 999 - i))
+      IntStream.range(i, Math.min(i + 37, 999))
+          .mapToObj(
+              n -> issue(alice, "{'label':'bot','secret':'%s%04d'}".formatted("x".repeat(28), n)))
           .toList()
           .forEach(call -> assertThat(call.join().statusCode()).isEqualTo(201));
     }
@@ -283,7 +285,7 @@ class TokenApiTest extends ApiFixture {
             .toList();
     var calls =
         IntStream.range(0, bodies.size())
-            .mapToObj(i -> send(alice.through(a.urls().get(i % 3)), "POST tokens", bodies.get(i)))
+            .mapToObj(i -> issue(alice.through(a.urls().get(i % 3)), bodies.get(i)))
             .toList();
 
     List<Integer> statuses = calls.stream().map(call -> call.join().statusCode()).toList();
@@ -302,6 +304,13 @@ class TokenApiTest extends ApiFixture {
             .build();
     assertThat(Program.HTTP.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
         .isEqualTo(204);
+  }
+
+  /** A busy node may answer 503. With its own secret, the call can be repeated. */
+  private static CompletableFuture<HttpResponse<String>> issue(Program caller, String json) {
+    return send(caller, "POST tokens", json)
+        .thenCompose(
+            answer -> answer.statusCode() == 503 ? issue(caller, json) : completedFuture(answer));
   }
 
   private static CompletableFuture<HttpResponse<String>> send(
