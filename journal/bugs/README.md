@@ -625,6 +625,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | U7 | [A follower that was away did not notice a rolled-back host](U7-follower-that-was-away-missed-a-rollback.md) |
 | - | [What the testers of a rollout and of access saw once](rollout-seen-once.md) |
 | - | [Browser tests that depended on the machine's speed](browser-tests-on-a-busy-machine.md) |
+| - | [A change of accounts that met a new leader got 503](account-change-lost-at-a-handover.md) |
 | - | [The test of a closed conversation crossed news of it](closing-crossed-inbox-news.md) |
 | - | [A follower stopped a conversation for a key that it was not asking for](a-late-segment-counted-against-its-key.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |

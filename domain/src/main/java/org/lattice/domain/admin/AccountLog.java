@@ -82,7 +82,7 @@ public final class AccountLog {
     CompletableFuture<Boolean> logged =
         command.getRows().getRowsCount() == 0 && !outlast
             ? completedFuture(true)
-            : services.leadership().attempt(command);
+            : services.leadership().offer(command);
     return logged.thenCompose(
         done -> {
           if (!done || !change.awaitsEveryShard()) {

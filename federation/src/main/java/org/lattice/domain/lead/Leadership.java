@@ -1,13 +1,17 @@
 package org.lattice.domain.lead;
 
+import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +62,15 @@ public final class Leadership implements Ledger.Listener {
 
   private final List<Command> awaitingLeader = new ArrayList<>();
 
+  /** The tickets of the offers that this node has not applied. */
+  private final Set<Long> offers = new LinkedHashSet<>();
+
   /** Notes that came after this node won, but before it had caught up with earlier terms. */
   private final List<Note> early = new ArrayList<>();
 
   private final List<Listener> listeners = new ArrayList<>();
   private long term;
+  private long lastLedTerm;
   private long movedNanos;
   private int leaderNode = ReplicatedLog.NO_LEADER;
   private @Nullable Leader leader;
@@ -174,8 +182,17 @@ public final class Leadership implements Ledger.Listener {
 
   /** As {@link #request}, and says whether the rows that the command expects were still so. */
   public CompletableFuture<Boolean> attempt(Command command) {
+    return attempt(command, this::sendOnceLed);
+  }
+
+  /** As {@link #attempt}, and also false once it is sure that a change of leader has lost it. */
+  public CompletableFuture<Boolean> offer(Command command) {
     return attempt(
-        command, leaderNode == ReplicatedLog.NO_LEADER ? awaitingLeader::add : this::send);
+        command,
+        ticketed -> {
+          offers.add(ticketed.getTicket());
+          sendOnceLed(ticketed);
+        });
   }
 
   /** The same, by another way to the log. */
@@ -195,6 +212,7 @@ public final class Leadership implements Ledger.Listener {
     return done.whenComplete(
         (_, _) -> {
           requests.remove(ticket);
+          offers.remove(ticket);
           timeout.cancel();
         });
   }
@@ -242,6 +260,7 @@ public final class Leadership implements Ledger.Listener {
   public void applied(Command command) {
     CompletableFuture<Boolean> done = requests.get(command.getTicket());
     if (done != null) {
+      offers.remove(command.getTicket());
       loop.execute(() -> done.complete(!command.getOutdated()));
     }
   }
@@ -274,6 +293,10 @@ public final class Leadership implements Ledger.Listener {
       lead();
     }
     if (moved && leaderNode != ReplicatedLog.NO_LEADER) {
+      if (term > lastLedTerm) {
+        lastLedTerm = term;
+        settleOffers();
+      }
       List.copyOf(awaitingLeader).forEach(this::send);
       awaitingLeader.clear();
       watches.repeat();
@@ -353,10 +376,36 @@ public final class Leadership implements Ledger.Listener {
     }
     List<CompletableFuture<Boolean>> waiting = List.copyOf(requests.values());
     requests.clear();
+    offers.clear();
     waiting.forEach(
         done ->
             done.completeExceptionally(
                 new UnavailableException("the server was interrupted; try again")));
+  }
+
+  private void sendOnceLed(Command command) {
+    if (leaderNode == ReplicatedLog.NO_LEADER) {
+      awaitingLeader.add(command);
+    } else {
+      send(command);
+    }
+  }
+
+  /** What left in an earlier term is applied before this term's first commit, or never. */
+  private void settleOffers() {
+    Set<Long> sent = new LinkedHashSet<>(offers);
+    Iterables.concat(awaitingLeader, next.getCommandsList())
+        .forEach(unsent -> sent.remove(unsent.getTicket()));
+    if (!sent.isEmpty()) {
+      environment.log().barrier(() -> sent.forEach(this::giveUp));
+    }
+  }
+
+  private void giveUp(long ticket) {
+    if (offers.remove(ticket)) {
+      CompletableFuture<Boolean> done = requireNonNull(requests.get(ticket));
+      loop.execute(() -> done.complete(false));
+    }
   }
 
   /** The leader has the most to do, so it is the node after it. */
