@@ -14,6 +14,7 @@ MAX_VALUE_BYTES = 8 * 1024
 _ADDRESS = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}@[a-z0-9.-]+")
 _SERVER = re.compile(r"_server@[a-z0-9.-]+")
 _KEY = re.compile(r"[A-Za-z0-9._-]{1,64}")
+_CONTROL = re.compile(r"!(lock\.[1-9][0-9]{0,15}|invite|everyone|title|summary)")
 
 
 class Writer(NamedTuple):
@@ -86,6 +87,8 @@ def _is_op(op: Json) -> bool:
         case [("set_standing", {"address": address, "standing": _})]:
             return bool(_ADDRESS.fullmatch(address))
         case [("set_attribute", attribute)]:
+            if _CONTROL.fullmatch(attribute.get("key", "")):
+                return bool(attribute.get("value", "1") == "1")
             return _are_attributes([attribute])
     return False
 

@@ -8,6 +8,9 @@ from checker.wire import Json, encode
 
 _RAISE: list[Json] = [{"set_attribute": {"key": "rules-wanted"}},
                       {"set_attribute": {"key": "rules", "value": "2"}}]
+_RANKS = ["READER", "CONTRIBUTOR", "EDITOR", "OWNER"]
+_TICKS = [{"count": 1, "attributes": [attribute]}
+          for attribute in ({"key": "checked"}, {"key": "checked", "value": "1"})]
 
 
 class RefusedError(Exception):
@@ -21,6 +24,11 @@ class Reading(NamedTuple):
     participants: list[str]
     texts: dict[int, str]
     typed: dict[int, dict[str, int]]
+
+
+def _needs_second_level(op: Json) -> bool:
+    return bool(op.get("set_attribute", {}).get("key", "").startswith("!")
+                or op.get("set_participant", {}).get("role") == "CONTRIBUTOR")
 
 
 class Document:
@@ -57,6 +65,8 @@ class Document:
             else:
                 self._change(op, delta.writer.author, time_ms)
                 rebased.append(op)
+        if self.level == 1 and any(map(_needs_second_level, delta.ops)):
+            raise RefusedError("outdated")
         return rebased
 
     def content(self) -> bytes:
@@ -127,15 +137,33 @@ class Document:
             return False
         role = self.participants.get(author)
         if role and op == {"set_participant": {"address": author, "role": "OWNER"}}:
-            outranked = role == "READER" and self._is_present("EDITOR")
-            return role == "OWNER" or not (outranked or self._is_present("OWNER"))
+            return not any(map(self._is_present, _RANKS[_RANKS.index(role) + 1:]))
         if role == "OWNER" or (role and op.get("remove_participant") == author):
             return True
+        return role in ("CONTRIBUTOR", "EDITOR") and self._allows_below_owner(author, op)
+
+    def _allows_below_owner(self, author: str, op: Json) -> bool:
+        is_editor = self.participants[author] == "EDITOR"
+        attributes = dict(self._attributes)
+        match op:
+            case {"add_message": _}:
+                return True
+            case {"edit": {"message": message}} | {"delete_message": message}:
+                self._require_message(message)
+                ticks = "edit" in op and all(
+                    step.get("format") in _TICKS for step in op["edit"]["steps"])
+                is_own = self._messages[message]["author"] == author
+                return f"!lock.{message}" not in attributes and (is_editor or is_own or ticks)
+            case {"set_attribute": {"key": key} as attribute}:
+                is_mark = "value" not in attribute and key not in attributes
+                is_kept = key in ("title", "summary") and f"!{key}" in attributes
+                return not key.startswith("!") and (is_mark or (is_editor and not is_kept))
         change = op.get("set_participant", {})
-        old = self.participants.get(change.get("address", op.get("remove_participant")))
-        new = change.get("role")
+        address = change.get("address", op.get("remove_participant"))
         # Repeating an owner's addition changes no owner.
-        return role == "EDITOR" and (old == "OWNER") == (new == "OWNER")
+        old, new = self.participants.get(address), change.get("role")
+        keeps_owners = (old == "OWNER") == (new == "OWNER")
+        return is_editor and keeps_owners and (address == author or "!invite" not in attributes)
 
     def _edit(self, edit: Json, delta: Delta) -> Json:
         self._will_change(edit["message"])

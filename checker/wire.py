@@ -5,7 +5,7 @@ from typing import Any
 Json = dict[str, Any]
 
 _ENUMS = {
-    "role": ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER"),
+    "role": ("ROLE_UNSPECIFIED", "READER", "EDITOR", "OWNER", "CONTRIBUTOR"),
     "standing": ("STANDING_UNSPECIFIED", "PRESENT", "UNKNOWN", "DISABLED", "UNDELIVERED",
                  "OUTDATED"),
     "cause": ("CAUSE_UNSPECIFIED", "NOT_FOUND", "REMOVED", "DIVERGED", "TOO_MANY", "OUTDATED"),

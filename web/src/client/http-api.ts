@@ -391,6 +391,16 @@ export class HttpApi {
     return (await this.call(`conversations/${conversation}`, call)).status === 200;
   }
 
+  /** An empty value removes its key. Returns whether that is saved, and not only held. */
+  async setAttributes(
+    conversation: string,
+    attributes: Readonly<Record<string, string>>,
+    idempotencyKey = newSecret(),
+  ): Promise<boolean> {
+    const call = { method: "PATCH", body: { attributes }, idempotencyKey };
+    return (await this.call(`conversations/${conversation}`, call)).status === 200;
+  }
+
   /** The document at a version, for `LocalDocument.load`. */
   async content(conversation: string, version: number): Promise<Uint8Array> {
     const call = { query: { version }, accept: "application/x-protobuf" };

@@ -9,6 +9,7 @@ export {
   sameAttributes,
 } from "./document/attributes";
 export { isEdited, noteAuthorship } from "./document/authorship";
+export * from "./document/controls";
 export { Edits, newMessage, spansOf } from "./document/edits";
 export * from "./document/files";
 export { addLeadingMarker, firstLineMarker } from "./document/first-line";
@@ -17,7 +18,7 @@ export { checkRoom, LimitError } from "./document/limits";
 export { LocalDocument } from "./document/local-document";
 export { EVERYONE, silenced } from "./document/mentions";
 export type { Message } from "./document/message";
-export type { Change, Op, Role, Span, Step } from "./document/ops";
+export { type Change, type Op, type Role, ROLES, type Span, type Step } from "./document/ops";
 export * from "./document/origins";
 export { UndoHistory } from "./document/undo";
 export * from "./http-api";

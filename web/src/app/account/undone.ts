@@ -1,4 +1,5 @@
 import type { Op, Refusal } from "../../client";
+import { withArticle } from "../ui/names";
 
 const MOST_LISTED = 200;
 
@@ -15,7 +16,7 @@ export function listUndone({ undone }: Refusal): string[] {
 function describe(op: Op, deletedMessages: number): string {
   switch (op.kind) {
     case "setParticipant":
-      return `Making ${op.address} ${op.role === "reader" ? "a" : "an"} ${op.role}`;
+      return `Making ${op.address} ${withArticle(op.role)}`;
     case "removeParticipant":
       return `Removing ${op.address}`;
     case "deleteMessage":

@@ -87,7 +87,7 @@ class Attachment implements Destination {
     const target =
       current === this.stage ? this.message : current.document.message(this.message.id);
     if (isPicture(file)) current.shelf.keep(info, Promise.resolve(file));
-    if (!target || !current.list || !current.canEdit() || own.isDue)
+    if (!target || !current.list || !current.mayChange(target) || own.isDue)
       await own.post(arrival, (id) => current.document.message(id) !== undefined);
     else if (isGone(target) && !own.label.wasGone) own.offer();
     else this.insert(spanOf(info), current, target);

@@ -130,7 +130,7 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
           withEveryone(conversation, () => openDialog(<PeopleDialog conversation={conversation} />))
         }
       >
-        {conversation.canEdit ? <UserPlus /> : <Users />} {people}
+        {conversation.may("invite") ? <UserPlus /> : <Users />} {people}
       </button>
       <IconButton
         icon={playBack.icon}

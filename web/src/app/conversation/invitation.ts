@@ -34,7 +34,7 @@ export function useInvitation(session: Session, conversation: Conversation) {
     const { addresses, role, ended, stored } = invitation;
     // One write drops this and stores the edit, so the disk never has both.
     stored?.drop();
-    const mistake = found ?? (conversation.canEdit ? undefined : CLOSED);
+    const mistake = found ?? (conversation.may("invite") ? undefined : CLOSED);
     if (!mistake) conversation.invite(addresses, role);
     ended(mistake);
     return mistake;

@@ -74,7 +74,7 @@ class LeftFile implements Destination {
     try {
       cancelled.throwIfAborted();
       const message = conversation.document?.message(label.message);
-      if (!message || !conversation.canEdit) return false;
+      if (!message || !conversation.mayChange(message)) return false;
       if (isGone(message) && !label.wasGone) this.own.offer();
       // Its tab may have gone just after adding it.
       const key = keyOf(label, info);

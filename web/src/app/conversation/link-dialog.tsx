@@ -30,7 +30,7 @@ function LinkDialog({ stage, editor, href }: Props) {
   const finish = (link: string | undefined) => {
     const { current } = stage;
     const place = current === stage ? editor.place : selectionOn(current, editor);
-    if (!place || !current.canEdit()) {
+    if (!place || !current.mayChange(place.message)) {
       setError("That text can no longer be edited. Copy the address, and select the words again.");
       return;
     }

@@ -1,10 +1,18 @@
-import { ANCHOR_MARKER, attributesOf, type Edits, type Item, type Message } from "../../client";
+import {
+  ANCHOR_MARKER,
+  attributesOf,
+  type Edits,
+  type Item,
+  lockKey,
+  type Message,
+} from "../../client";
 import type { Action } from "../editor/formats";
 import type { MessageEditor } from "../editor/message-editor";
 import { uploads } from "../files/uploads";
 import { toast } from "../ui/toasts";
 import { openLinkDialog } from "./link-dialog";
 import { isGone, plainText } from "./outline";
+import { setControl } from "./restrictions";
 import type { Scene } from "./scene";
 import { chooseFiles } from "./attaching";
 
@@ -21,8 +29,9 @@ export class MessageActions {
     if (action === "previous" || action === "next") this.step(message, action === "next" ? 1 : -1);
     if (action === "leave") this.leave();
     if (!stage.canEdit()) return;
-    if (action === "attach") chooseFiles(stage, editor);
-    if (action === "link") openLinkDialog(stage, editor);
+    const mayChange = stage.mayChange(message);
+    if (action === "attach" && mayChange) chooseFiles(stage, editor);
+    if (action === "link" && mayChange) openLinkDialog(stage, editor);
     if (stage.outline.isDraft(message)) return;
     if (action === "finish") this.write(message.parent);
     if (action === "reply") this.reply(message);
@@ -64,7 +73,8 @@ export class MessageActions {
     outline.draftAnchors.delete(draft);
     const anchor = { text: ANCHOR_MARKER, attributes: attributesOf({ reply: String(draft.id) }) };
     // An anchor would bring back a message that has been deleted meanwhile.
-    if (place && parent && !isGone(parent)) edits.insert(parent, place.left, [anchor]);
+    if (place && parent && !isGone(parent) && this.stage.mayChange(parent))
+      edits.insert(parent, place.left, [anchor]);
   }
 
   /**
@@ -80,7 +90,8 @@ export class MessageActions {
   deleteConfirmed({ id }: Message): void {
     const { current } = this.stage;
     const message = current.document.message(id);
-    if (!current.canEdit()) toast("The message was not deleted, since you cannot edit just now.");
+    if (message ? !current.mayChange(message) : !current.canEdit())
+      toast("The message was not deleted, since you cannot edit just now.");
     else if (message) {
       current.actions.delete(message);
       for (const upload of uploads.value) {
@@ -94,6 +105,12 @@ export class MessageActions {
 
   setSummary(message: Message | undefined): void {
     this.stage.change((edits) => edits.setAttribute("summary", String(message?.id ?? "")));
+  }
+
+  async lock(message: Message, locked: boolean): Promise<void> {
+    const { session, id } = this.stage;
+    const news = await setControl(session.api, id, lockKey(message.id), locked);
+    if (news) toast(news);
   }
 
   /** The person has moved on from a message. */
@@ -117,7 +134,8 @@ export class MessageActions {
         message.editors.length > 0 ||
         peers.some((it) => it.place?.message === message) ||
         (!isCurrent && !document.awaitsMessage(message));
-      if (!mayBeTaken && !message.deleted && plainText(message) === "") this.delete(message);
+      const isEmpty = !message.deleted && plainText(message) === "";
+      if (!mayBeTaken && isEmpty && this.stage.mayChange(message)) this.delete(message);
     }
   }
 

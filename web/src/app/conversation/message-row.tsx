@@ -1,7 +1,17 @@
 import { useComputed } from "@preact/signals";
-import { Link, Lock, MessageSquareText, Pin, PinOff, Reply, Trash } from "lucide-preact";
+import {
+  Link,
+  Lock,
+  MessageSquareText,
+  Pencil,
+  PencilOff,
+  Pin,
+  PinOff,
+  Reply,
+  Trash,
+} from "lucide-preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import { type InboxEntry, isEdited, type Message, copiedFrom } from "../../client";
+import { type InboxEntry, isEdited, lockKey, type Message, copiedFrom } from "../../client";
 import type { CodeFolding } from "../editor/code-folding";
 import { ACTIONS } from "../editor/formats";
 import { MessageEditor } from "../editor/message-editor";
@@ -34,6 +44,10 @@ export function rowProps(stage: Stage, { message, depth, follows }: Row) {
     gone: isGone(message),
     inUse: isGone(message) && message === stage.inUse,
     canEdit: stage.canEdit(),
+    mayChange: stage.mayChange(message),
+    mayPin: stage.may("summary"),
+    mayLock: stage.canEdit() && stage.document.participants.get(stage.author) === "owner",
+    isLocked: stage.document.attributes.has(lockKey(message.id)),
     isDraft: stage.outline.isDraft(message),
     isSummary: stage.document.attributes.get("summary") === String(message.id),
     quote: stage.quoteToShow(message),
@@ -53,7 +67,7 @@ export function MessageRow(props: RowProps) {
     message: true,
     reply: depth > 0,
     draft: isDraft,
-    follows: props.follows && !isSummary && quote === undefined && !copied,
+    follows: props.follows && !isSummary && !props.isLocked && quote === undefined && !copied,
     active: isActive,
     unread: isUnread,
   };
@@ -74,6 +88,11 @@ export function MessageRow(props: RowProps) {
             <Address address={message.author} />
             {!isDraft && <time title={fullTime(timeMs)}>{messageTime(timeMs)}</time>}
             {isSummary && <span class="tag">Summary</span>}
+            {props.isLocked && (
+              <span class="tag plain" title="Only owners may change it.">
+                Locked
+              </span>
+            )}
             {isUnread && <span class="tag">New</span>}
             {props.deleted && (
               <span class="tag plain">{props.gone ? "Deleted" : "Edited while being deleted"}</span>
@@ -149,7 +168,8 @@ function Editor({ stage, message, label }: { stage: Stage; message: Message; lab
   );
 }
 
-function Actions({ stage, message, isSummary, canEdit }: RowProps) {
+function Actions(props: RowProps) {
+  const { stage, message, isSummary, isLocked, canEdit, mayChange, mayPin, mayLock } = props;
   const link = () =>
     new URL(hrefOf({ conversation: stage.conversation?.id, message: message.id }), location.href);
   const question = {
@@ -166,20 +186,25 @@ function Actions({ stage, message, isSummary, canEdit }: RowProps) {
           openDialog(<PrivateReplyDialog stage={stage} message={message} />),
         ),
     },
-    canEdit &&
+    mayPin &&
       !isSummary && {
         label: "Pin as summary",
         icon: Pin,
         run: () => stage.actions.setSummary(message),
       },
-    canEdit &&
+    mayPin &&
       isSummary && {
         label: "Unpin summary",
         icon: PinOff,
         run: () => stage.actions.setSummary(undefined),
       },
+    mayLock && {
+      label: isLocked ? "Unlock" : "Lock, so that only owners change it",
+      icon: isLocked ? Pencil : PencilOff,
+      run: () => void stage.actions.lock(message, !isLocked),
+    },
     { label: "Copy link", icon: Link, run: () => copyText(link().href) },
-    canEdit && {
+    mayChange && {
       label: "Delete",
       icon: Trash,
       danger: true,

@@ -11,12 +11,14 @@ import { parseAddresses } from "./addresses";
 import { HistoryChoice } from "./history-choice";
 import { useInvitation } from "./invitation";
 import { PeopleField } from "./people-field";
+import { Restrictions } from "./restrictions";
 import { useLive } from "./use-changes";
 import { SuccessorDialog } from "./successor-dialog";
 
 const ROLE_NAMES: Readonly<Record<Role, string>> = {
   owner: "Owner",
   editor: "Editor",
+  contributor: "Contributor",
   reader: "Reader",
 };
 const MAX_LISTED = 100;
@@ -27,7 +29,7 @@ export function peopleOf({ document, waitingRoles }: Conversation): ReadonlyMap<
   return waitingRoles.size === 0 ? participants : new Map([...waitingRoles, ...participants]);
 }
 
-/** Offers only what the host will accept: editors manage editors and readers, owners everyone. */
+/** Offers only what the host will accept: editors manage all but owners, and owners everyone. */
 export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   useLive(conversation);
   const session = useSession();
@@ -48,27 +50,27 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     [],
   );
   const here = new Set([me, ...conversation.presence.peers.map((peer) => peer.author)]);
-  const roles: Role[] =
-    participants.get(me) === "owner" ? ["editor", "reader", "owner"] : ["editor", "reader"];
+  const mayManage = conversation.may("invite");
+  const roles: Role[] = ["editor", "contributor", "reader"];
+  if (participants.get(me) === "owner") roles.push("owner");
   const roleFrom = (value: string) => roles.find((role) => role === value) ?? "reader";
   const invitation = useInvitation(session, conversation);
   const list = useRef<HTMLUListElement>(null);
   const remove = (address: string) => {
     invitation.hurry();
-    if (conversation.canEdit) conversation.edit((edits) => edits.removeParticipant(address));
+    if (conversation.may("invite")) conversation.edit((edits) => edits.removeParticipant(address));
     list.current?.focus({ preventScroll: true });
   };
   const listed = [...participants]
     .filter(([address]) => `${address} ${nameOf(address) ?? ""}`.toLowerCase().includes(filter))
     .sort(([a], [b]) => a.localeCompare(b));
 
-  const hasEditor = [...participants].some(
-    ([address, role]) => role === "editor" && !absences.has(address),
-  );
+  const isPresent = (role: Role) =>
+    [...participants].some(([address, held]) => held === role && !absences.has(address));
   const mayTakeOver =
     conversation.access === "open" &&
     participantListOf(conversation).value?.orphaned &&
-    participants.get(me) === (hasEditor ? "editor" : "reader");
+    participants.get(me) === ((["editor", "contributor"] as const).find(isPresent) ?? "reader");
 
   const findRepeat = (addresses: string[], role: Role): string | undefined => {
     // Someone whose account was made after their invitation needs another.
@@ -79,7 +81,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
   };
   const setRole = (address: string, role: Role) => {
     invitation.hurry();
-    if (conversation.canEdit && peopleOf(conversation).has(address))
+    if (conversation.may("invite") && peopleOf(conversation).has(address))
       conversation.changeRole(address, role);
   };
   const add = submitted((field, form) => {
@@ -115,7 +117,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
 
   return (
     <Dialog title="People">
-      {conversation.canEdit && (
+      {mayManage && (
         <form class="stack tight" onSubmit={add}>
           <div class="inline-fields">
             <PeopleField
@@ -172,7 +174,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
               )}
               <AbsenceNote address={address} absence={absences.get(address)} />
             </span>
-            {conversation.canEdit && address !== me && roles.includes(role) ? (
+            {mayManage && address !== me && roles.includes(role) ? (
               <>
                 <select
                   aria-label={`Role of ${address}`}
@@ -194,7 +196,11 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
           </li>
         ))}
       </ul>
-      <p class="note">Hosted by {hostOf(conversation.id)}, which enforces these roles.</p>
+      <Restrictions conversation={conversation} />
+      <p class="note">
+        Hosted by {hostOf(conversation.id)}, which enforces these roles. A contributor changes only
+        their own messages.
+      </p>
     </Dialog>
   );
 }

@@ -3,12 +3,15 @@ import {
   noteAuthorship,
   type Change,
   type HttpApi,
+  isControl,
+  isLockKey,
   LocalDocument,
   type Op,
   userOf,
 } from "../../client";
 import { isAnnouncement } from "../../client/document/restorations";
 import { describe } from "../ui/explanations";
+import { withArticle } from "../ui/names";
 
 const PAGE_VERSIONS = 5000;
 /** Each version takes a few hundred bytes here. Longer histories can be exported. */
@@ -107,12 +110,14 @@ function describeOp(op: Op): string {
     case "deleteMessage":
       return "deleted a message";
     case "setParticipant":
-      return `made ${userOf(op.address)} ${op.role === "reader" ? "a" : "an"} ${op.role}`;
+      return `made ${userOf(op.address)} ${withArticle(op.role)}`;
     case "removeParticipant":
       return `removed ${userOf(op.address)}`;
     case "setStanding":
       return `reported on the account of ${userOf(op.address)}`;
     case "setAttribute":
+      if (isLockKey(op.key)) return `${op.value ? "locked" : "unlocked"} a message`;
+      if (isControl(op.key, op.value)) return "changed what only owners may do";
       return MARKS.get(op.key) ?? `changed the ${op.key}`;
   }
 }

@@ -25,6 +25,7 @@ export interface Scene {
   readonly actions: { write(parent: number): void; delete(message: Message): void; leave(): void };
   readonly undoing: { movedOn(): void };
   canEdit(): boolean;
+  mayChange(message: Message): boolean;
   change(change: (edits: Edits) => void): boolean;
   edit(message: Message, change: (edits: Edits) => void): boolean;
   attach(editor: MessageEditor, files: readonly File[]): void;

@@ -8,6 +8,7 @@ import {
   type Message,
   type Peer,
   type Place,
+  type Restriction,
 } from "../../client";
 import { placeIn } from "../../client/session/presence";
 import type { Session } from "../account/session";
@@ -136,6 +137,18 @@ export class Stage implements EditorHost, Scene {
     return this.conversation?.document === this.document && this.conversation.canEdit;
   }
 
+  mayChange(message: Message): boolean {
+    return this.canEdit() && this.conversation?.mayChange(message) === true;
+  }
+
+  mayTick(message: Message): boolean {
+    return this.canEdit() && this.conversation?.mayTick(message) === true;
+  }
+
+  may(what: Restriction): boolean {
+    return this.canEdit() && this.conversation?.may(what) === true;
+  }
+
   participants(): Iterable<string> {
     return this.document.participants.keys();
   }
@@ -239,6 +252,7 @@ export class Stage implements EditorHost, Scene {
   // The rest is for the editors.
 
   edit(message: Message, change: (edits: Edits) => void): boolean {
+    if (!this.mayTick(message)) return false;
     return this.change((edits) => {
       if (this.outline.isDraft(message)) this.actions.publish(edits, message);
       change(edits);

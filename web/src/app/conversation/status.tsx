@@ -128,7 +128,7 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           They stay on this device and will be sent again.
         </Notice>
       )}
-      {conversation.canEdit && missed.length > 0 && (
+      {conversation.may("invite") && missed.length > 0 && (
         <Notice
           title={
             missed.length > 1

@@ -1,5 +1,5 @@
 import { useRef, useState } from "preact/hooks";
-import { type Conversation, hostOf, HttpError, lastRolesIn, type Role } from "../../client";
+import { type Conversation, hostOf, HttpError, lastRolesIn, type Role, ROLES } from "../../client";
 import { useSession } from "../account/session";
 import { KeptText } from "../shell/kept-text";
 import { navigate } from "../shell/route";
@@ -22,7 +22,7 @@ interface Props {
 }
 
 function lowerOf(role: Role, other = role): Role {
-  return other === "reader" || role === "owner" ? other : role;
+  return ROLES.indexOf(other) < ROLES.indexOf(role) ? other : role;
 }
 
 /** As a node of 0.4.0 does, during an upgrade. */

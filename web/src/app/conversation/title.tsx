@@ -50,7 +50,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
   const show = () => {
     const [input, title] = [field.current, current()];
     if (!input) return;
-    if (own.current?.document !== conversation.document || !conversation.canEdit)
+    if (own.current?.document !== conversation.document || !conversation.may("title"))
       own.current = undefined;
     const mine = own.current;
     const hasFocus = input === document.activeElement;
@@ -89,8 +89,8 @@ export function Title({ conversation }: { conversation: Conversation }) {
       : own.current?.overwritten;
   const save = (title: string, theirs?: string) => {
     const before = current();
-    if (!conversation.canEdit && field.current) field.current.value = before;
-    if (conversation.canEdit && title !== before)
+    if (!conversation.may("title") && field.current) field.current.value = before;
+    if (conversation.may("title") && title !== before)
       conversation.edit((edits) => edits.setAttribute("title", title));
     base.current = { title, document: conversation.document };
     const overwritten = theirs === title ? undefined : theirs;
@@ -134,7 +134,7 @@ export function Title({ conversation }: { conversation: Conversation }) {
           dir="auto"
           placeholder={titleOf(undefined)}
           maxLength={MAX_TITLE_LENGTH}
-          readOnly={!conversation.canEdit}
+          readOnly={!conversation.may("title")}
           onBeforeInput={(event) => {
             const input = event.currentTarget;
             // A title may have come since the last frame.

@@ -22,6 +22,7 @@ export interface Mentionable {
   readonly author: string;
   participants(): Iterable<string>;
   nameOf(address: string): string;
+  may(what: "everyone"): boolean;
 }
 
 interface Offer {
@@ -53,7 +54,7 @@ function matching(typed: string, host: Mentionable): string[] {
     ...others.filter((address) => address.split(/[._+@-]/).some((it) => it.startsWith(start))),
     ...[...host.participants()].filter((it) => it !== host.author && isCalled(it, typed)),
   ]);
-  const everyone = EVERYONE.startsWith(start) ? [EVERYONE] : [];
+  const everyone = EVERYONE.startsWith(start) && host.may("everyone") ? [EVERYONE] : [];
   return [...[...people].slice(0, MOST_OFFERED - everyone.length), ...everyone];
 }
 

@@ -88,7 +88,8 @@ export interface EditorHost extends Mentionable {
   readonly showAuthors: boolean;
   readonly shelf: Shelf;
   attach(editor: MessageEditor, files: readonly File[]): void;
-  canEdit(): boolean;
+  mayChange(message: Message): boolean;
+  mayTick(message: Message): boolean;
   /** Returns whether the change was made in full. */
   edit(message: Message, change: (edits: Edits) => void): boolean;
   focused(editor: MessageEditor): void;
@@ -153,7 +154,10 @@ export class MessageEditor {
         hasFile: (digest, origin) => origin === host.id || host.shelf.seen.has(digest),
         attach: (files) => host.attach(this, files),
       }),
-      pointer((id) => host.openMessage(id)),
+      pointer(
+        (id) => host.openMessage(id),
+        () => host.mayTick(message),
+      ),
     ];
     const doc = schema.nodes.doc.create(null, this.projection.rebuild());
     this.folding = new CodeFolding(message, doc);
@@ -162,7 +166,7 @@ export class MessageEditor {
       { mount: element },
       {
         state: EditorState.create({ doc, plugins }),
-        editable: () => host.canEdit(),
+        editable: () => host.mayChange(message),
         decorations: () => this.decorations,
         dispatchTransaction: (tr) => this.dispatch(tr),
         nodeViews: { file: (node) => fileView(fileToDom(node), fileIn(node), host.shelf) },
@@ -173,7 +177,7 @@ export class MessageEditor {
           role: "textbox",
           tabindex: "0",
           "aria-multiline": "true",
-          "aria-readonly": String(!host.canEdit()),
+          "aria-readonly": String(!host.mayChange(message)),
         }),
         handleDOMEvents: {
           focus: () => {
@@ -242,7 +246,7 @@ export class MessageEditor {
   /** Focuses the editor and runs a command, as a toolbar button does. */
   run(command: Command): void {
     this.view.focus();
-    command(this.view.state, this.view.dispatch, this.view);
+    if (this.view.editable) command(this.view.state, this.view.dispatch, this.view);
   }
 
   /** `insert` adds an item to the message, after `left`. A caret that stands there goes on after it. */
@@ -300,7 +304,7 @@ export class MessageEditor {
       this.addressEdits.arePending ||
       this.shownRevision !== this.message.revision ||
       this.hidesOtherAnchors() ||
-      this.view.editable !== this.host.canEdit() ||
+      this.view.editable !== this.host.mayChange(this.message) ||
       cursors.length !== this.shownCursors.length ||
       cursors.some((peer, i) => !samePlace(peer.place, this.shownCursors[i]?.place))
     );
@@ -311,9 +315,10 @@ export class MessageEditor {
     if (this.view.hasFocus()) document.dispatchEvent(new Event("selectionchange"));
     if (this.addressEdits.arePending) this.dispatch(this.view.state.tr);
     const { history, host } = this;
-    if (history.needsReconciling(host.author))
+    const mayChange = host.mayChange(this.message);
+    if (mayChange && history.needsReconciling(host.author))
       host.edit(this.message, (edits) => history.reconcile(edits, host.author));
-    const mend = this.linked && mendLink(this.message, this.linked);
+    const mend = mayChange && this.linked && mendLink(this.message, this.linked);
     if (mend) host.edit(this.message, mend);
     if (!this.linked?.masks) this.linked = undefined;
     this.shownCursors = chooseCursors(peers, this.shownCursors);

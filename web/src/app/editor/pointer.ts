@@ -3,7 +3,7 @@ import type { EditorView } from "prosemirror-view";
 import { openLink } from "./links";
 
 /** Clicks on checkboxes, links and inline-reply anchors. */
-export function pointer(openReply: (id: number) => void): Plugin {
+export function pointer(openReply: (id: number) => void, mayTick: () => boolean): Plugin {
   return new Plugin({
     props: {
       handleDOMEvents: {
@@ -15,7 +15,7 @@ export function pointer(openReply: (id: number) => void): Plugin {
           const follows = view.editable && (!view.hasFocus() || event.ctrlKey || event.metaKey);
           if (target.dataset.reply) openReply(Number(target.dataset.reply));
           else if (href && follows) openLink(href);
-          else if (!tick(view, target, event.clientX)) return false;
+          else if (!mayTick() || !tick(view, target, event.clientX)) return false;
           event.preventDefault();
           return true;
         },
@@ -27,7 +27,7 @@ export function pointer(openReply: (id: number) => void): Plugin {
 /** The box is drawn in the margin of its list item. */
 function tick(view: EditorView, target: HTMLElement, x: number): boolean {
   const item = target.closest("[data-line=check]")?.firstElementChild;
-  if (!view.editable || !item) return false;
+  if (!item) return false;
   const { left, right } = item.getBoundingClientRect();
   if (x >= left && x <= right) return false;
   const $start = view.state.doc.resolve(view.posAtDOM(item, 0));

@@ -1,7 +1,11 @@
-import { userOf } from "../../client";
+import { type Role, userOf } from "../../client";
 
 /** Far enough apart to tell at a glance. */
 const HUES = [25, 60, 135, 170, 205, 250, 290, 325, 355, 100];
+
+export function withArticle(role: Role): string {
+  return `${role === "editor" || role === "owner" ? "an" : "a"} ${role}`;
+}
 
 /** A person's colour, the same for everyone who sees them. */
 export function hueOf(address: string): number {

@@ -3,16 +3,21 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import type * as client from "../generated/lattice/client_pb";
 import * as wire from "../generated/lattice/document_pb";
 import { type Attributes, NO_ATTRIBUTES } from "./attributes";
-import type { Change, Op, Role, Step } from "./ops";
+import { type Change, type Op, type Role, ROLES, type Step } from "./ops";
 
-const WIRE_ROLES = { reader: wire.Role.READER, editor: wire.Role.EDITOR, owner: wire.Role.OWNER };
+const WIRE_ROLES = {
+  reader: wire.Role.READER,
+  contributor: wire.Role.CONTRIBUTOR,
+  editor: wire.Role.EDITOR,
+  owner: wire.Role.OWNER,
+};
 
 export function encodeRole(role: Role): wire.Role {
   return WIRE_ROLES[role];
 }
 
 export function decodeRole(role: wire.Role): Role {
-  return role === wire.Role.OWNER ? "owner" : role === wire.Role.EDITOR ? "editor" : "reader";
+  return ROLES.find((it) => WIRE_ROLES[it] === role) ?? "reader";
 }
 
 export function encodeAttributes(attributes: Attributes): { key: string; value: string }[] {

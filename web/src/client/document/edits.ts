@@ -1,13 +1,12 @@
 import { isAddress } from "../names";
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
+import { isControl, lockKey, type Restriction, restrictionKey } from "./controls";
 import { type Item, itemsOf, Masks } from "./item";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
 import { Message } from "./message";
-import { randomId, type Role, ROLE_CHANGE_MARK, type Span, type Step } from "./ops";
+import { randomId, type Role, ROLE_CHANGE_MARK, ROLES, type Span, type Step } from "./ops";
 import { RESTORED } from "./restorations";
-
-const ROLES: readonly Role[] = ["reader", "editor", "owner"];
 
 /** What one call did to a message's items, so that it can be undone. */
 export type Effect =
@@ -93,6 +92,25 @@ export class Edits {
     this.setAttribute(shared ? "history-shared" : "history-hidden", "");
   }
 
+  /**
+   * Says whether only owners may change a message. Only an owner may. As with a restriction or a
+   * contributor, the host refuses it as "outdated" while a member's release is too old.
+   */
+  lock(message: Message, locked: boolean): void {
+    this.control(lockKey(message.id), locked);
+  }
+
+  /** Says whether owners keep something to themselves. Only an owner may. */
+  restrict(what: Restriction, restricted: boolean): void {
+    this.control(restrictionKey(what), restricted);
+  }
+
+  private control(key: string, on: boolean): void {
+    if (this.document.participants.get(this.author) !== "owner")
+      throw new RangeError("Only an owner may lock or restrict.");
+    this.setAttribute(key, on ? "1" : "");
+  }
+
   removeParticipant(address: string): void {
     checkAddress(address);
     this.set({ op: { kind: "removeParticipant", address } });
@@ -100,7 +118,7 @@ export class Edits {
 
   /** An empty value removes the key. */
   setAttribute(key: string, value: string): void {
-    checkAttributes(new Map([[key, value]]));
+    if (!isControl(key, value)) checkAttributes(new Map([[key, value]]));
     this.set({ op: { kind: "setAttribute", key, value } });
   }
 

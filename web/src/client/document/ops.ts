@@ -1,6 +1,9 @@
 import type { Attributes } from "./attributes";
 
-export type Role = "reader" | "editor" | "owner";
+export type Role = "reader" | "contributor" | "editor" | "owner";
+
+/** From the least to the most. */
+export const ROLES: readonly Role[] = ["reader", "contributor", "editor", "owner"];
 
 /** Keeps some items, then acts. Counts include deleted items. */
 export type Step = { readonly keep: number } & (

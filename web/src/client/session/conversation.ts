@@ -2,6 +2,8 @@ import { loadAuthorships, noteAuthorship } from "../document/authorship";
 import { decodeChange } from "../document/codec";
 import { checkParticipant, Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
+import { lockKey, type Restriction, restrictionKey } from "../document/controls";
+import type { Message } from "../document/message";
 import type { Change, Role } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
@@ -125,9 +127,32 @@ export class Conversation {
     return this.parts.outbox.of(this.id).flatMap(({ submissions }) => submissions);
   }
 
+  /** Whether this account may add messages. `mayChange`, `mayTick` and `may` say what else. */
   get canEdit(): boolean {
+    return this.ownRole !== "reader";
+  }
+
+  mayChange(message: Message): boolean {
+    const isOwn = message.author === this.parts.address;
+    return this.mayTick(message) && (isOwn || this.ownRole !== "contributor");
+  }
+
+  mayTick(message: Message): boolean {
+    return this.canEdit && this.isFreeOf(lockKey(message.id));
+  }
+
+  may(what: Restriction): boolean {
+    const isEnough = what === "everyone" || this.ownRole !== "contributor";
+    return this.canEdit && isEnough && this.isFreeOf(restrictionKey(what));
+  }
+
+  private isFreeOf(control: string): boolean {
+    return this.ownRole === "owner" || !this.document?.attributes.has(control);
+  }
+
+  private get ownRole(): Role {
     const role = this.document?.participants.get(this.parts.address);
-    return this.access === "open" && (role === "editor" || role === "owner");
+    return this.access === "open" && role ? role : "reader";
   }
 
   /** Unsaved typing of earlier writers that this one could not take over from. */

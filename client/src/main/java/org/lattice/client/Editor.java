@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.lattice.document.Attributes;
+import org.lattice.document.Controls;
 import org.lattice.document.HistoryChoice;
 import org.lattice.document.Limits;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.Op;
+import org.lattice.document.Restriction;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 
@@ -114,6 +116,25 @@ public final class Editor {
     checkState(document().role(author) == Role.OWNER, "only an owner may share or hide a history");
     setParticipant(author, Role.OWNER);
     return mark(HistoryChoice.of(shared));
+  }
+
+  /**
+   * Says whether only owners may change a message. Only an owner may. As with a restriction or a
+   * contributor, the host refuses it as {@code outdated} while a member's release is too old.
+   */
+  public Editor lock(long message, boolean locked) {
+    return control(Controls.lock(message, locked));
+  }
+
+  /** Says whether owners keep something to themselves. Only an owner may. */
+  public Editor restrict(Restriction what, boolean restricted) {
+    return control(Controls.restrict(what, restricted));
+  }
+
+  private Editor control(Op.SetAttribute set) {
+    checkState(
+        document().role(document().author()) == Role.OWNER, "only an owner may lock or restrict");
+    return setAttribute(set.key(), set.value());
   }
 
   private Editor mark(HistoryChoice choice) {

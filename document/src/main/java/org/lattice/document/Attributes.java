@@ -79,6 +79,24 @@ public final class Attributes implements Comparable<Attributes> {
     return size == 0;
   }
 
+  /** Their keys sort before all others. */
+  boolean hasControls() {
+    return isControlAt(0);
+  }
+
+  /** How many are {@link Controls}. */
+  int controls() {
+    int count = 0;
+    for (int at = 0; isControlAt(at); at = next(at)) {
+      count++;
+    }
+    return count;
+  }
+
+  private boolean isControlAt(int pair) {
+    return pair < pairs.length && pairs[pair + HEADER_BYTES] == Controls.PREFIX;
+  }
+
   public @Nullable String get(String key) {
     byte[] wanted = key.getBytes(UTF_8);
     for (int at = 0; at < pairs.length; at = next(at)) {

@@ -63,7 +63,9 @@ public final class Delta {
     }
     if (!Names.isServer(writer.author())) {
       Valid.address(writer.author());
-      checkArgument(Levels.toRead(ops) == Levels.FIRST, "only a server may state that");
+      for (int i = 0; i < ops.size(); i++) {
+        checkArgument(!Levels.isOutdatedStanding(ops.get(i)), "only a server may state that");
+      }
     }
     Valid.integer("a writer id", writer.id(), 1);
     Valid.integer("a delta number", number, 1);

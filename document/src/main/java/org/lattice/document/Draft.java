@@ -57,13 +57,19 @@ final class Draft {
 
   /** Checks the delta's operations, and returns them as they apply to the head. */
   List<Op> rebase() throws Refusal {
-    staged = stageAll(delta.ops(), stamp.view());
+    checkAllButLevel();
+    checkLevel();
     return staged;
+  }
+
+  void checkAllButLevel() throws Refusal {
+    staged = stageAll(delta.ops(), stamp.view());
   }
 
   /** In place of {@link #rebase}, for operations that count the head's items already. */
   void takeAsRebased(List<Op> ops) throws Refusal {
     staged = stageAll(ops, new View(stamp.version(), View.NO_WRITER));
+    checkLevel();
   }
 
   /** How many writers the conversation had before this delta's. */
@@ -129,10 +135,11 @@ final class Draft {
     }
     switch (op) {
       case Op.Edit edit -> {
+        checkChange(authorRole, edit.message(), edit);
         return stageEdit(edit, view, isLast);
       }
       case Op.AddMessage add -> stageMessage(add);
-      case Op.DeleteMessage delete -> message(delete.id());
+      case Op.DeleteMessage delete -> checkChange(authorRole, message(delete.id()).id, null);
       case Op.SetParticipant set -> stageRole(authorRole, set.address(), set.role());
       case Op.RemoveParticipant remove -> stageRole(authorRole, remove.address(), null);
       case Op.SetStanding _ -> {
@@ -141,18 +148,41 @@ final class Draft {
         }
       }
       case Op.SetAttribute set -> {
+        if (authorRole != Role.OWNER) {
+          Controls.checkSetting(attributes, authorRole, set);
+        }
         attributes = attributes.with(Attributes.of(set.key(), set.value()));
-        Budget.check(attributes.size(), Limits.ATTRIBUTES, "attributes of a conversation");
+        int controls = attributes.controls();
+        Budget.check(controls, Limits.CONTROLS, "locks and restrictions in a conversation");
+        Budget.check(
+            attributes.size() - controls, Limits.ATTRIBUTES, "attributes of a conversation");
       }
     }
     return op;
+  }
+
+  private void checkChange(Role role, long message, Op.@Nullable Edit edit) throws Refusal {
+    if (conversation.level > Levels.FIRST && role != Role.OWNER) {
+      Controls.checkChange(attributes, delta.writer().author(), role, message(message).info, edit);
+    }
+  }
+
+  private void checkLevel() throws Refusal {
+    if (Levels.toRead(delta.ops()) > conversation.level) {
+      throw new Refusal(
+          Refusal.OUTDATED,
+          conversation.version() == 0
+              ? "Create the conversation first. Then add contributors, locks and restrictions."
+              : "The conversation's rule level has no contributors, locks or restrictions.");
+    }
   }
 
   private void stageRole(Role actor, String address, @Nullable Role role) throws Refusal {
     if (roles == null) {
       roles = new RoleChanges(conversation.participants);
     }
-    roles.set(delta.writer().author(), actor, address, role);
+    boolean restricted = Controls.restricts(attributes, Restriction.INVITE);
+    roles.set(delta.writer().author(), actor, address, role, restricted);
     authorRole = roles.role(delta.writer().author());
   }
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * next version, or refuses the delta and names the domains that could not follow. To everyone else
  * it is an attribute like any other.
  *
+ * <p>A user's delta that needs a level is a wish for it too. The raise then comes before it.
+ *
  * @param now without those domains, whose copies then stop until they upgrade. It takes an owner
  */
 public record LevelWish(int level, boolean now) {
@@ -21,9 +23,16 @@ public record LevelWish(int level, boolean now) {
   private static final Pattern VALUE = Pattern.compile("([2-9])( now)?");
   private static final int MOST_NAMED = 5;
 
-  /** The last of a delta's, if it has any. Cheap for a keystroke. */
+  /** The last that a delta states, or else the one that it implies. Cheap for a keystroke. */
   public static @Nullable LevelWish in(Delta delta) {
-    List<Op> ops = delta.ops();
+    LevelWish stated = statedIn(delta.ops());
+    int needed = Levels.toRead(delta.ops());
+    return stated != null || needed == Levels.FIRST || Names.isServer(delta.writer().author())
+        ? stated
+        : new LevelWish(needed, false);
+  }
+
+  private static @Nullable LevelWish statedIn(List<Op> ops) {
     for (int i = ops.size() - 1; i >= 0; i--) {
       if (ops.get(i) instanceof Op.SetAttribute set && set.key().equals(KEY)) {
         Matcher value = VALUE.matcher(set.value());

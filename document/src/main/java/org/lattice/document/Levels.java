@@ -8,7 +8,7 @@ import java.util.List;
  * once its members' releases know them. The rules of a released level never change.
  *
  * <p>{@link Document#level} says which rules hold. It only rises: an editor makes a {@link
- * LevelWish}, and the host follows that with a <i>raise</i>, in the name of its server.
+ * LevelWish}, and the host grants that with a <i>raise</i>, in the name of its server.
  */
 public final class Levels {
   /** That of every conversation at first, and of releases up to 0.5.0. */
@@ -31,6 +31,11 @@ public final class Levels {
     int level = conversation.level() + 1;
     WriterId writer = new WriterId(Names.serverOf(Names.hostOf(id)), level);
     return Delta.of(writer, 1, 0, Conversation.firstHash(id), ByteString.EMPTY, raiseOps(level));
+  }
+
+  /** Refuses what the conversation would refuse after a raise too, and changes nothing. */
+  public static void checkBeforeRaising(Conversation conversation, Delta delta) throws Refusal {
+    new Draft(conversation, delta, 0).checkAllButLevel();
   }
 
   /** Release 0.5.0 can read these, and refuses them. So they stop only their own conversation. */
@@ -58,11 +63,18 @@ public final class Levels {
    */
   public static int toRead(List<Op> ops) {
     for (int i = 0; i < ops.size(); i++) {
-      if (ops.get(i) instanceof Op.SetStanding set && set.standing() == Standing.OUTDATED) {
+      Op op = ops.get(i);
+      if (isOutdatedStanding(op)
+          || (op instanceof Op.SetAttribute set && Controls.isKey(set.key()))
+          || (op instanceof Op.SetParticipant given && given.role() == Role.CONTRIBUTOR)) {
         return SECOND;
       }
     }
     return FIRST;
+  }
+
+  static boolean isOutdatedStanding(Op op) {
+    return op instanceof Op.SetStanding set && set.standing() == Standing.OUTDATED;
   }
 
   /** On the wire and in rows, the first level is left out. */

@@ -43,6 +43,9 @@ public final class Limits {
   /** The attributes of one step, and of the conversation itself. */
   public static final int ATTRIBUTES = 64;
 
+  /** A conversation's {@link Controls}, besides its other attributes. */
+  public static final int CONTROLS = 1024;
+
   public static final int ATTRIBUTE_KEY_BYTES = 64;
   public static final int ATTRIBUTE_VALUE_BYTES = 8 << 10;
 

@@ -83,6 +83,7 @@ public final class Ops {
   static DocumentProto.Role encode(Role role) {
     return switch (role) {
       case READER -> DocumentProto.Role.READER;
+      case CONTRIBUTOR -> DocumentProto.Role.CONTRIBUTOR;
       case EDITOR -> DocumentProto.Role.EDITOR;
       case OWNER -> DocumentProto.Role.OWNER;
     };
@@ -177,6 +178,8 @@ public final class Ops {
       return Role.EDITOR;
     } else if (number == DocumentProto.Role.OWNER_VALUE) {
       return Role.OWNER;
+    } else if (number == DocumentProto.Role.CONTRIBUTOR_VALUE) {
+      return Role.CONTRIBUTOR;
     }
     throw new IllegalArgumentException("a participant must have a known role");
   }

@@ -71,9 +71,9 @@ final class Participants {
   boolean mayTakeOver(Role role) {
     return owners == 0
         && !roles.isEmpty()
-        && (role != Role.READER
+        && (role.compareTo(Role.EDITOR) >= 0
             || roles.entrySet().stream()
-                .noneMatch(one -> one.getValue() == Role.EDITOR && !isAbsent(one.getKey())));
+                .noneMatch(one -> one.getValue().compareTo(role) > 0 && !isAbsent(one.getKey())));
   }
 
   /** Does nothing for someone who is not a participant. */

@@ -26,13 +26,24 @@ final class RoleChanges {
     return role == null ? participants.role(address) : role.orElse(null);
   }
 
-  /** Checks and notes a change by an author with the role {@code actor}. A null role removes. */
-  void set(String author, Role actor, String address, @Nullable Role role) throws Refusal {
+  /**
+   * Checks and notes a change by an author with the role {@code actor}. A null role removes.
+   *
+   * @param restricted whether {@link Restriction#INVITE} holds
+   */
+  void set(String author, Role actor, String address, @Nullable Role role, boolean restricted)
+      throws Refusal {
     boolean own = address.equals(author);
     boolean takesOver =
         own && role == Role.OWNER && actor != Role.OWNER && participants.mayTakeOver(actor);
     if (actor == Role.READER && !takesOver && !(own && role == null)) {
       throw Draft.onlyReads();
+    }
+    if (actor == Role.CONTRIBUTOR && !takesOver && !(own && role == null)) {
+      throw new Refusal(Refusal.FORBIDDEN, "A contributor may not add, change or remove people.");
+    }
+    if (restricted && actor != Role.OWNER && !own) {
+      throw new Refusal(Refusal.FORBIDDEN, "Only an owner may add, change or remove people here.");
     }
     Role before = role(address);
     if (before == role) {

@@ -57,5 +57,6 @@ public sealed interface Step {
         attributes.size() <= Limits.ATTRIBUTES,
         "a step may have at most %s attributes",
         Limits.ATTRIBUTES);
+    checkArgument(!attributes.hasControls(), "only a conversation's attribute may start with !");
   }
 }

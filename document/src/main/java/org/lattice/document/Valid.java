@@ -29,6 +29,12 @@ final class Valid {
 
   /** Returns the length of the key and the value in UTF-8. */
   static int attribute(String key, String value) {
+    if (Controls.isKey(key)) {
+      checkArgument(
+          Controls.isValid(key, value),
+          "a control is !lock.ID, !invite, !everyone, !title or !summary, set to 1 or to nothing");
+      return key.length() + value.length();
+    }
     checkArgument(
         Names.isWord(key, 0, Limits.ATTRIBUTE_KEY_BYTES),
         "an attribute key must be 1 to %s of A-Z a-z 0-9 . _ -",

@@ -47,7 +47,7 @@ final class MalformedDeltas {
     all.put("an operation without a kind", withOp(""));
     all.put("message 0", withOp("1800"));
     all.put("a participant without a role", withOp("22050a03614062"));
-    all.put("an unknown role", withOp("22070a036140621004"));
+    all.put("an unknown role", withOp("22070a036140621005"));
     all.put("an edit without steps", withOp("0a020801"));
     all.put("a step without an action", withStep("0801"));
     all.put("keeping 2^31 items", withStep("088080808008" + "1801"));
@@ -61,6 +61,9 @@ final class MalformedDeltas {
     all.put("an inserted attribute without a value", withAttributes("bold", ""));
     all.put("attributes out of order", withAttributes("link", "1", "bold", "1"));
     all.put("an attribute twice", withAttributes("bold", "1", "bold", "1"));
+    all.put("a control on text", withAttributes("!invite", "1"));
+    all.put("an unknown control", withOp("32070a022178120131"));
+    all.put("a control with another value", withOp("320b0a06217469746c65120132"));
     all.put("a space in an attribute key", withAttributes("a b", "1"));
     return all;
   }

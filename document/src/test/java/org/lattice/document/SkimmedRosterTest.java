@@ -65,7 +65,8 @@ class SkimmedRosterTest {
       ops.add(
           random.nextInt(5) == 0
               ? new Op.RemoveParticipant(anyone())
-              : new Op.SetParticipant(anyone(), List.of(Role.values()).get(random.nextInt(3))));
+              : new Op.SetParticipant(
+                  anyone(), List.of(Role.READER, Role.EDITOR, Role.OWNER).get(random.nextInt(3))));
     }
     return delta(document, anyone(), ops);
   }

@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -22,11 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.Op;
+import org.lattice.document.Restriction;
 import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
@@ -52,6 +55,7 @@ class LevelsTest {
   private static final String SAVED = "saved";
   private static final String AT_C = "outdated: This needs a newer release of Lattice at c.test.";
   private static final Op WISH = new LevelWish(Levels.SECOND, false).op();
+  private static final Op RESTRICT = Controls.restrict(Restriction.INVITE, true);
   private static final Op WISH_NOW = new LevelWish(Levels.SECOND, true).op();
 
   private final Federation federation =
@@ -330,6 +334,85 @@ class LevelsTest {
     assertThat(federation.domain(C).leader().domain().inspector().status().unreported())
         .containsExactly(B);
     assertThat(checker.history(carol.id()).stored(C)).isLessThan(3);
+  }
+
+  @Test
+  void aControlRaisesTheLevelOnlyIfItIsTaken() {
+    OpenConversation alice = start(BOB);
+    assertThat(submit(BOB, PAD, RESTRICT)).startsWith("forbidden: Only an owner");
+    assertThat(checker.history(PAD).level()).isEqualTo(Levels.FIRST);
+
+    assertThat(submit(BOB, PAD, new Op.SetParticipant(BOB, Role.CONTRIBUTOR))).isEqualTo(SAVED);
+    converge();
+
+    assertThat(alice.document().level()).isEqualTo(Levels.SECOND);
+    assertThat(alice.document().role(BOB)).isEqualTo(Role.CONTRIBUTOR);
+  }
+
+  @Test
+  void aControlNamesTheOldDomainWhereverItIsMade() {
+    start(BOB, CAROL);
+    String theirs = federation.user(CAROL).create("pad", ">", List.of(BOB)).id();
+    converge();
+    Op demotion = new Op.SetParticipant(BOB, Role.CONTRIBUTOR);
+
+    assertThat(submit(ALICE, PAD, RESTRICT)).isEqualTo(AT_C);
+    assertThat(submit(BOB, PAD, demotion)).isEqualTo(AT_C);
+    assertThat(submit(CAROL, PAD, demotion)).isEqualTo(AT_C);
+    assertThat(submit(BOB, theirs, demotion)).isEqualTo(AT_C);
+    assertThat(submit(CAROL, theirs, RESTRICT)).isEqualTo(AT_C);
+  }
+
+  @Test
+  void typingThatWasHeldForHoursMeetsALockAndIsKept() {
+    OpenConversation alice = start(BOB);
+    List<String> refusals = new ArrayList<>();
+    OpenConversation bob =
+        federation
+            .user(BOB)
+            .client()
+            .open(
+                PAD,
+                new ConversationListener() {
+                  @Override
+                  public void refused(Unsaved edits, String code, String reason) {
+                    refusals.add(edits.text() + ": " + reason);
+                  }
+                });
+    federation.await("it is open", bob::isEditable);
+    federation.linkDown(B);
+    type(bob, "all clear");
+    alice.edit(edit -> edit.lock(alice.document().messageId(0), true));
+    federation.runFor(ofHours(3));
+
+    federation.heal(B);
+    converge();
+
+    assertThat(refusals)
+        .containsExactly("all clear: That message is locked, so only an owner may change it.");
+    assertThat(text(bob)).isEqualTo(">");
+  }
+
+  @Test
+  void aControlWaitsForAHostThatHasGoneBackAndHoldsUpNothingElse() {
+    OpenConversation carol = federation.user(CAROL).create("pad", ">", List.of(BOB));
+    OpenConversation other = federation.user(CAROL).create("other", ">", List.of(BOB));
+    converge();
+    ByteString backup = backUp(C);
+    finish(C);
+    federation.runFor(ofSeconds(10));
+    federation.linkDown(B);
+    List<String> answers = send(BOB, carol.id(), new Op.SetParticipant(BOB, Role.CONTRIBUTOR));
+    federation.runFor(ofSeconds(10));
+
+    federation.domain(C).restore(backup, SimulatedDomain.NODES);
+    federation.heal(B);
+    type(federation.user(BOB).open(other.id()), "x");
+    federation.await("typing arrives", ofMinutes(5), () -> text(other).equals(">x"));
+    assertThat(answers).isEmpty();
+
+    finish(C);
+    federation.await("it is answered", ofMinutes(2), () -> !answers.isEmpty());
   }
 
   private OpenConversation start(String... editors) {

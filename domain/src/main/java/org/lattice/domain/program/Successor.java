@@ -194,12 +194,11 @@ public final class Successor {
     if (earlier.getCreation().isEmpty()) {
       throw Submission.keyReused();
     }
-    Map<String, Role> people = new HashMap<>();
+    List<Op> creation = Stored.delta(earlier.getCreation()).ops();
+    Map<String, Role> people = InheritedControls.peopleIn(creation);
     String source = "";
-    for (Op op : Stored.delta(earlier.getCreation()).ops()) {
-      if (op instanceof Op.SetParticipant set) {
-        people.put(set.address(), set.role());
-      } else if (op instanceof Op.SetAttribute set && set.key().equals(ORIGIN)) {
+    for (Op op : creation) {
+      if (op instanceof Op.SetAttribute set && set.key().equals(ORIGIN)) {
         source = set.value();
       }
     }
@@ -325,7 +324,12 @@ public final class Successor {
     others.remove(caller.address());
     others.forEach((address, role) -> ops.add(new Op.SetParticipant(address, role)));
 
-    List<Instalment.Builder> all = new ArrayList<>(List.of(instalment(0).setCreation(encode(ops))));
+    var parts = InheritedControls.split(ops, document.level() > Levels.FIRST);
+    List<Instalment.Builder> all = new ArrayList<>();
+    all.add(instalment(0).setCreation(encode(parts.creation())));
+    if (!parts.rest().isEmpty()) {
+      all.add(instalment(1).setContent(encode(parts.rest())));
+    }
     SetMultimap<String, Integer> files = LinkedHashMultimap.create();
     long bulk = Conversation.firstGrowth(ops);
     for (List<Op> batch : CopiedText.of(document)) {

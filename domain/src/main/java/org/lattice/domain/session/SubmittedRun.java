@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.current.HostQuestion;
@@ -468,18 +469,33 @@ final class SubmittedRun {
     if (wish == null || wish.level() <= document.level()) {
       return true;
     }
-    String deaf = DomainLevels.deafToWishes(parts.ledger(), copy);
+    String deaf = DomainLevels.deafTo(parts.ledger(), copy, delta);
     if (deaf != null
         && delta.number() == document.lastNumber(writer) + 1
-        // The history that a restore has yet to get back may hold this very wish.
-        && (!parts.ledger().cache().restores().any() || holdsAllOfHost())) {
+        && !mayBeSavedUnseen(delta, document)) {
       var refusal = wish.refusalFor(List.of(deaf));
       deny(delta.number(), seenVersion(document), refusal.code(), refusal.getMessage());
     }
     return deaf == null;
   }
 
+  /** It may be in history that a restore has yet to get back, or behind a raise. */
+  private boolean mayBeSavedUnseen(Delta delta, Conversation document) {
+    return parts.ledger().cache().restores().any()
+        && (!holdsAllOfHost()
+            || (!isLoggable(delta)
+                && (copy.stop() != null || copy.version() > seenVersion(document))));
+  }
+
+  /** Until the upgrade is finished, a sibling may be unable to parse it. */
+  private boolean isLoggable(Delta delta) {
+    return Levels.toRead(delta.ops()) <= DomainLevels.own(parts.ledger().format());
+  }
+
   private void send(Delta delta, Conversation document) {
+    if (!isLoggable(delta)) {
+      return;
+    }
     Command.Builder command =
         Command.newBuilder().setConversation(copy.id()).setToken(session.tokenKey());
     if (copy.hosted()) {
@@ -556,7 +572,8 @@ final class SubmittedRun {
     }
     while (!pending.isEmpty()) {
       Delta first = pending.firstEntry().getValue();
-      ByteString link = parts.ledger().refusals().refusedLink(copy, first);
+      ByteString link =
+          isLoggable(first) ? parts.ledger().refusals().refusedLink(copy, first) : first.link();
       if (link == null) {
         break;
       }

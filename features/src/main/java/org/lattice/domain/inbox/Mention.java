@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
+import org.lattice.document.Restriction;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
@@ -84,6 +86,8 @@ public record Mention(
   private static boolean counts(
       Ledger ledger, Conversation document, String reader, MentionRow row) {
     return !row.getAuthor().equals(reader)
+        && !(row.getWhom().equals(Mentions.EVERYONE)
+            && Controls.bars(document, row.getAuthor(), Restriction.EVERYONE))
         && ReadMarks.isOfHistory(ledger, document, row.getVersion(), row.getHash());
   }
 

@@ -267,7 +267,11 @@ final class Reviews implements Standings.Table {
    */
   private static boolean holdsOffTakeover(Roster roster, String address) {
     Role role = roster.role(address);
-    return role == Role.OWNER || (role == Role.EDITOR && roster.isOrphaned());
+    return role == Role.OWNER || (isBetween(role) && roster.isOrphaned());
+  }
+
+  private static boolean isBetween(@Nullable Role role) {
+    return role == Role.EDITOR || role == Role.CONTRIBUTOR;
   }
 
   private static String address(ConversationCopy copy, byte[] key) {
@@ -309,7 +313,7 @@ final class Reviews implements Standings.Table {
   private List<Op> disabledEditors(ConversationCopy copy, Roster roster) {
     Invitations invitations = ledger.invitations();
     return copy.locals().stream()
-        .filter(one -> roster.role(one) == Role.EDITOR && !roster.absent().containsKey(one))
+        .filter(one -> isBetween(roster.role(one)) && !roster.absent().containsKey(one))
         .filter(one -> invitations.standing(one, copy.id()) == Standing.DISABLED)
         .limit(ADDRESSES_PER_DELTA)
         .<Op>map(one -> new Op.SetStanding(one, Standing.DISABLED))

@@ -16,9 +16,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Restriction;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Standing;
@@ -34,6 +37,8 @@ public final class Lowerings {
 
   private final String domain;
   private final Function<String, Standing> truth;
+  private final boolean hasContributors;
+  private final boolean onlyOwnersManage;
   private final Map<String, Role> roles = new TreeMap<>();
   private final Set<String> absent;
   private final Set<String> presentOwners = new HashSet<>();
@@ -44,6 +49,8 @@ public final class Lowerings {
   private Lowerings(String domain, Conversation document, Function<String, Standing> truth) {
     this.domain = domain;
     this.truth = truth;
+    hasContributors = document.level() > Levels.FIRST;
+    onlyOwnersManage = Controls.restricts(document, Restriction.INVITE);
     absent = new HashSet<>(document.absent().keySet());
     document.participants().forEach(this::set);
   }
@@ -124,8 +131,9 @@ public final class Lowerings {
 
   private void change(LastRole last) {
     String address = last.getAddress();
-    Role role = role(last);
-    Optional<String> author = author(last, roles.get(address) == Role.OWNER);
+    // The raise may have been lost too, and a wish for it could be refused.
+    Role role = role(last) == Role.CONTRIBUTOR && !hasContributors ? Role.READER : role(last);
+    Optional<String> author = author(last, onlyOwnersManage || roles.get(address) == Role.OWNER);
     if (role == null) {
       author
           .or(() -> Optional.of(address).filter(own -> Names.isAt(own, domain)))
@@ -185,8 +193,9 @@ public final class Lowerings {
     return switch (role) {
       case null -> 0;
       case READER -> 1;
-      case EDITOR -> 2;
-      case OWNER -> 3;
+      case CONTRIBUTOR -> 2;
+      case EDITOR -> 3;
+      case OWNER -> 4;
     };
   }
 }

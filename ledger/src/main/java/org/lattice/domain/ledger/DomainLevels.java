@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import com.google.common.primitives.Ints;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
 import org.lattice.document.Levels;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
@@ -32,13 +33,16 @@ public final class DomainLevels {
   }
 
   /**
-   * This domain or the host, if it would save a wish without granting or refusing it. Otherwise
-   * null.
+   * This domain or the host, if it would save the delta's wish without granting or refusing it, or
+   * may be unable to parse the delta. Otherwise null.
    */
-  public static @Nullable String deafToWishes(Ledger ledger, ConversationCopy copy) {
+  public static @Nullable String deafTo(Ledger ledger, ConversationCopy copy, Delta delta) {
     if (own(ledger.format()) == Levels.FIRST) {
       return ledger.domain();
     }
-    return of(ledger.store(), copy.host()) == Levels.FIRST ? copy.host() : null;
+    int host = copy.hosted() ? own(ledger.format()) : of(ledger.store(), copy.host());
+    boolean deaf =
+        host == UNHEARD ? Levels.toRead(delta.ops()) > Levels.FIRST : host == Levels.FIRST;
+    return deaf ? copy.host() : null;
   }
 }

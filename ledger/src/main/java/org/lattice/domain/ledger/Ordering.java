@@ -72,7 +72,11 @@ final class Ordering {
             && document.role(delta.writer().author()) != null) {
           Declining.check(ledger.histories(), copy, ordered, delta);
         }
-        if (wish != null && mayInvite(document, delta)) {
+        if (wish != null && Raising.comesBefore(document, delta)) {
+          Levels.checkBeforeRaising(document, delta);
+          Raising.check(ledger, document, delta, wish);
+          raise(document, order);
+        } else if (wish != null && mayInvite(document, delta)) {
           Raising.check(ledger, document, delta, wish);
         }
         entry = orderWithinMemory(document, delta, order);
@@ -83,14 +87,14 @@ final class Ordering {
     }
     effects.noteRecency(order.getRecency());
     add(document, entry, order.hasProof() ? order.getProof() : null, domainsBefore);
-    if (wish != null) {
+    if (wish != null && wish.level() > document.level()) {
       raise(document, order);
     } else if (document.level() > Levels.FIRST) {
       Raising.reviewInvited(effects, delta);
     }
   }
 
-  /** It follows its wish at once, so no domain can be invited between the check and the raise. */
+  /** It is next to its wish, so no domain can be invited between the check and the raise. */
   private void raise(Conversation document, Order order) {
     try {
       Entry entry = document.order(Levels.raise(document), order.getTimeMs(), order.getKeyTimeMs());
@@ -190,7 +194,7 @@ final class Ordering {
     Role role = document.role(delta.writer().author());
     return document.version() == 0
         ? delta.creates() && copy.isLocal(delta.writer().author())
-        : role != null && role != Role.READER;
+        : role == Role.EDITOR || role == Role.OWNER;
   }
 
   private void refuse(Delta delta, Refusal cause, long timeMillis) {

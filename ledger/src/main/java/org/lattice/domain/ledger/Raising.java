@@ -28,6 +28,11 @@ final class Raising {
     return wish != null && wish.level() > document.level() ? wish : null;
   }
 
+  /** Whether the raise must precede the delta that wishes for it. None can precede a creation. */
+  static boolean comesBefore(Conversation document, Delta delta) {
+    return document.version() > 0 && Levels.toRead(delta.ops()) > document.level();
+  }
+
   /** For a delta whose author may know who takes part. */
   static void check(Ledger ledger, Conversation document, Delta delta, LevelWish wish)
       throws Refusal {
@@ -46,7 +51,14 @@ final class Raising {
         laggards.add(Names.domainOf(address));
       }
     }
-    invitedBy(delta).forEach(address -> laggards.add(Names.domainOf(address)));
+    boolean invitesAfterRaise = comesBefore(document, delta);
+    for (String address : invitedBy(delta)) {
+      String domain = Names.domainOf(address);
+      // A latecomer that has never been heard gets a standing if it turns out to be too old.
+      if (!invitesAfterRaise || DomainLevels.of(ledger.store(), domain) != DomainLevels.UNHEARD) {
+        laggards.add(domain);
+      }
+    }
     laggards.remove(ledger.domain());
     laggards.removeIf(domain -> DomainLevels.of(ledger.store(), domain) >= wish.level());
     if (!laggards.isEmpty()) {

@@ -82,7 +82,7 @@ final class Bodies {
         return role;
       }
     }
-    throw HttpException.badRequest("A role is owner, editor or reader.");
+    throw HttpException.badRequest("A role is owner, editor, contributor or reader.");
   }
 
   static Message message(Document document, MessageInfo info) {

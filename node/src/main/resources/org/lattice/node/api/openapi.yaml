@@ -1180,7 +1180,7 @@ components:
     Version: { type: integer, minimum: 0 }
     Time: { type: integer, format: int64, description: Milliseconds since 1970. }
     Hash: { type: string, description: "The history hash, in hexadecimal." }
-    Role: { type: string, enum: [owner, editor, reader] }
+    Role: { type: string, enum: [owner, editor, contributor, reader] }
     Attributes:
       type: object
       description: When setting, an empty value removes its key.

@@ -194,7 +194,8 @@ final class Crowd {
       }
       case MISFIT -> device.user().client().resend(edits.misfit(), device);
       case INVITE -> {
-        Role role = dice.oneIn(4) ? dice.pick(List.of(Role.values())) : Role.EDITOR;
+        Role role =
+            dice.oneIn(4) ? dice.pick(List.of(Role.READER, Role.EDITOR, Role.OWNER)) : Role.EDITOR;
         open.edit(
             edit -> edit.setParticipant(dice.pick(trust.invitable(open.id(), addresses)), role));
       }

@@ -4,12 +4,19 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.lattice.client.Client;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
+import org.lattice.document.Controls;
 import org.lattice.document.Delta;
+import org.lattice.document.Document;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
+import org.lattice.document.Op;
+import org.lattice.document.Restriction;
+import org.lattice.document.Role;
+import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
 import org.lattice.domain.setup.Settings;
 import org.lattice.replication.log.StoreFormat;
@@ -20,12 +27,14 @@ import org.lattice.simulation.SimulatedNode;
  * In some runs the domains begin with the format of an earlier release, as if their nodes had just
  * been upgraded. Their operators then try to finish that, at any moment and through any node.
  *
- * <p>In some runs, with or without that, users wish for the next rule level.
+ * <p>In some runs, with or without that, users wish for the next rule level. In half of those they
+ * also lock messages, make restrictions and add contributors, which imply that wish.
  */
 final class Upgrades {
   private static final int RUNS_PER_UPGRADE = 3;
   private static final int STEPS_PER_TRY = 30;
   private static final int STEPS_PER_WISH = 8;
+  private static final int STEPS_PER_CONTROL = 4;
 
   /** Its own, so that it changes no other choice of the run. */
   private final Dice dice;
@@ -34,11 +43,16 @@ final class Upgrades {
   private final int firstFormat;
   private final boolean wishes;
 
+  /** Null in a run without controls. */
+  private final @Nullable Dice controls;
+
   Upgrades(long seed) {
     dice = new Dice(new SplittableRandom(Long.reverse(seed)).split());
     unfinished = dice.oneIn(RUNS_PER_UPGRADE);
     firstFormat = dice.between(StoreFormat.UNRAISED, StoreFormat.NEWEST - 1);
     wishes = dice.oneIn(unfinished ? 2 : 4);
+    Dice more = new Dice(new SplittableRandom(~seed).split());
+    controls = wishes && more.oneIn(2) ? more : null;
   }
 
   Settings begin(Settings settings) {
@@ -50,6 +64,12 @@ final class Upgrades {
       Device device = dice.pick(devices);
       LevelWish wish = new LevelWish(Levels.SECOND, dice.oneIn(2));
       device.user().process().execute(() -> wish(device, wish));
+    }
+    if (controls != null && controls.oneIn(STEPS_PER_CONTROL)) {
+      Dice own = controls;
+      Device device = own.pick(devices);
+      String other = own.pick(devices).address();
+      device.user().process().execute(() -> control(own, device, other));
     }
     if (!unfinished || !dice.oneIn(wishes ? STEPS_PER_WISH : STEPS_PER_TRY)) {
       return;
@@ -69,16 +89,36 @@ final class Upgrades {
     }
   }
 
-  /** By a new writer, so that a refusal takes no typing with it. */
   private void wish(Device device, LevelWish wish) {
     if (!device.editable().isEmpty()) {
-      OpenConversation open = dice.pick(device.editable());
-      Client client = device.user().client();
-      WriterId writer = new WriterId(client.address(), client.newId());
-      Delta delta =
-          Delta.of(writer, 1, open.version(), open.hash(), ByteString.EMPTY, List.of(wish.op()));
-      client.resend(new Unsaved(open.id(), List.of(delta)), device);
+      submit(device, dice.pick(device.editable()), List.of(wish.op()));
     }
+  }
+
+  private static void control(Dice dice, Device device, String other) {
+    if (device.editable().isEmpty()) {
+      return;
+    }
+    OpenConversation open = dice.pick(device.editable());
+    Document document = open.document();
+    boolean on = !dice.oneIn(3);
+    if (dice.oneIn(3) && document.role(other) != null) {
+      submit(
+          device, open, List.of(RoleChangeMark.OP, new Op.SetParticipant(other, Role.CONTRIBUTOR)));
+    } else if (dice.oneIn(2) && document.messageCount() > 0) {
+      submit(device, open, List.of(Controls.lock(dice.pick(document.messages()).id(), on)));
+    } else {
+      submit(
+          device, open, List.of(Controls.restrict(dice.pick(List.of(Restriction.values())), on)));
+    }
+  }
+
+  /** By a new writer, so that a refusal takes no typing with it. */
+  private static void submit(Device device, OpenConversation open, List<Op> ops) {
+    Client client = device.user().client();
+    WriterId writer = new WriterId(client.address(), client.newId());
+    Delta delta = Delta.of(writer, 1, open.version(), open.hash(), ByteString.EMPTY, ops);
+    client.resend(new Unsaved(open.id(), List.of(delta)), device);
   }
 
   private static void finish(World world, SimulatedNode node) {

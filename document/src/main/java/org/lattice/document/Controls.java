@@ -1,0 +1,104 @@
+package org.lattice.document;
+
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attributes by which owners keep order, from {@linkplain Levels#SECOND rule level 2}: each
+ * {@link Restriction}, and a lock for each message that only owners may change. Their keys start
+ * with a character that the first level does not allow, so nobody can have set one before.
+ */
+public final class Controls {
+  static final char PREFIX = '!';
+
+  private static final String ON = "1";
+  private static final String LOCK = PREFIX + "lock.";
+  private static final Pattern LOCK_KEY = Pattern.compile(Pattern.quote(LOCK) + "[1-9][0-9]{0,15}");
+  private static final Attributes TICK = Attributes.of("checked", ON);
+  private static final Attributes UNTICK = Attributes.of("checked", "");
+
+  private Controls() {}
+
+  public static Op.SetAttribute lock(long message, boolean on) {
+    return new Op.SetAttribute(LOCK + message, on ? ON : "");
+  }
+
+  public static Op.SetAttribute restrict(Restriction what, boolean on) {
+    return new Op.SetAttribute(what.key(), on ? ON : "");
+  }
+
+  public static boolean isLocked(Document document, long message) {
+    return isLocked(document.ownAttributes(), message);
+  }
+
+  public static boolean restricts(Document document, Restriction what) {
+    return restricts(document.ownAttributes(), what);
+  }
+
+  /** Whether the address is no owner's, while owners keep this to themselves. */
+  public static boolean bars(Document document, String address, Restriction what) {
+    return restricts(document, what) && document.role(address) != Role.OWNER;
+  }
+
+  /** Whether an attribute's key is one of these, if it is valid. */
+  public static boolean isKey(String key) {
+    return !key.isEmpty() && key.charAt(0) == PREFIX;
+  }
+
+  static boolean isValid(String key, String value) {
+    return (value.isEmpty() || value.equals(ON))
+        && (LOCK_KEY.matcher(key).matches()
+            || Arrays.stream(Restriction.values()).anyMatch(one -> one.key().equals(key)));
+  }
+
+  static boolean restricts(Attributes attributes, Restriction what) {
+    return attributes.hasControls() && attributes.get(what.key()) != null;
+  }
+
+  private static boolean isLocked(Attributes attributes, long message) {
+    return attributes.hasControls() && attributes.get(LOCK + message) != null;
+  }
+
+  /** For an edit, or a deletion if that is null, by an editor or a contributor. */
+  static void checkChange(
+      Attributes attributes, String author, Role role, MessageInfo message, Op.@Nullable Edit edit)
+      throws Refusal {
+    if (isLocked(attributes, message.id())) {
+      throw forbidden("That message is locked, so only an owner may change it.");
+    }
+    if (role == Role.CONTRIBUTOR
+        && !message.author().equals(author)
+        && !(edit != null && edit.steps().stream().allMatch(Controls::isTick))) {
+      throw forbidden("A contributor may change only their own messages.");
+    }
+  }
+
+  private static boolean isTick(Step step) {
+    return step instanceof Step.Format format
+        && format.count() == 1
+        && (format.attributes().equals(TICK) || format.attributes().equals(UNTICK));
+  }
+
+  /** For an editor or a contributor. Either may remove a plain attribute that is not set. */
+  static void checkSetting(Attributes attributes, Role role, Op.SetAttribute set) throws Refusal {
+    String key = set.key();
+    if (isKey(key)) {
+      throw forbidden("Only an owner may lock messages, or choose what only owners may do.");
+    }
+    if (set.value().isEmpty() && attributes.get(key) == null) {
+      return;
+    }
+    if (role == Role.CONTRIBUTOR) {
+      throw forbidden("A contributor may not change the conversation's title or other attributes.");
+    }
+    if ((key.equals("title") && restricts(attributes, Restriction.TITLE))
+        || (key.equals("summary") && restricts(attributes, Restriction.SUMMARY))) {
+      throw forbidden("Only an owner may change the " + key + " here.");
+    }
+  }
+
+  private static Refusal forbidden(String reason) {
+    return new Refusal(Refusal.FORBIDDEN, reason);
+  }
+}

@@ -1,0 +1,70 @@
+import { expect, test } from "vitest";
+import { attributesOf, LINE_MARKER, NO_ATTRIBUTES } from "../../src/client";
+import { ALICE, BOB, saved, startConversation } from "../support/federation";
+import { neighbours } from "../support/neighbours";
+import { Person } from "../support/person";
+import { inspectWideAndNarrow } from "../support/situations";
+
+test("an owner locks the status and keeps invitations, and an editor is offered neither", async () => {
+  const { id } = await startConversation([BOB], (edits) => edits.post("The pool is full."));
+  const bob = await Person.arrive(BOB, id);
+  const alice = await Person.arrive(ALICE, id);
+
+  await alice.choose(0, "Lock, so that only owners change it");
+  await alice.button("People: 2").click();
+  await alice.page.getByText("What only owners may do").click();
+  await alice.page.getByLabel("Only owners add, change or remove people").check();
+  await inspectWideAndNarrow(alice, "restrictions");
+
+  await bob.reads("Locked");
+  expect(await bob.editor(0).getAttribute("contenteditable")).toBe("false");
+  await bob.button("People: 2").click();
+  await bob.reads("Only owners may add, change or remove people.");
+  expect(await bob.page.getByLabel("Addresses to add").count()).toBe(0);
+  await bob.press("Escape");
+
+  await alice.press("Escape");
+  await alice.choose(0, "Unlock");
+  await expect.poll(() => bob.editor(0).getAttribute("contenteditable")).toBe("true");
+});
+
+test("typing that meets a lock is refused with the reason, and kept", async () => {
+  const { alice, bob, message } = await neighbours("Status");
+  await bob.point(0, "Status");
+  bob.linked = false;
+  await bob.type(": all clear");
+  alice.edit((edits) => edits.lock(message, true));
+  await saved(alice);
+
+  bob.linked = true;
+
+  await bob.reads("That message is locked");
+  await bob.sees("Status");
+  await bob.reads(": all clear");
+});
+
+test("a contributor writes their own messages, and only ticks another's", async () => {
+  const conversation = await startConversation([BOB], (edits) =>
+    edits.insert(edits.post(""), undefined, [
+      { text: LINE_MARKER, attributes: attributesOf({ line: "check" }) },
+      { text: "Restart it", attributes: NO_ATTRIBUTES },
+    ]),
+  );
+  const bob = await Person.arrive(BOB, conversation.id);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.button("People: 2").click();
+  await alice.page.getByLabel(`Role of ${BOB}`).selectOption("contributor");
+  await expect.poll(() => bob.editor(0).getAttribute("contenteditable")).toBe("false");
+
+  await bob.editor(0).click();
+  await bob.button("Heading 1").click();
+  await bob.page.locator("[data-line=check]").click({ position: { x: 8, y: 10 } });
+  await bob.composer.click();
+  await bob.type("Done");
+
+  await bob.hasStatus("Saved");
+  await expect.poll(() => conversation.document?.messages[1]?.text).toBe("Done");
+  expect(conversation.document?.messages[0]?.items.slice(0, 1)[0]?.attributes).toEqual(
+    attributesOf({ checked: "1", line: "check" }),
+  );
+});
