@@ -30,7 +30,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [What can keep a leader from its heartbeats](heartbeats-and-crowds.md) | |
 | [Unlike releases in one domain](unlike-releases-in-one-domain.md) | Upgrades now roll: [active-format](active-format.md). |
 | [The active format, and upgrades that roll](active-format.md) | |
-| [Rule levels](rule-levels.md) | |
+| [Rule levels](rule-levels.md) | A delta can now imply the wish: [keeping-order](keeping-order.md). |
+| [Contributors, locks and restrictions](keeping-order.md) | |
+| [Continuing a crowd, and what groups still need](crowds-carry-on.md) | |
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [More than three nodes: the map, moves and placing](moving-seats.md) | |
 | [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |

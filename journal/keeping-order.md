@@ -40,6 +40,13 @@ A successor wishes in its creation, lists contributors there as readers after a 
 | `!title` and `!summary` hold values that override the plain ones | Every reader of a title would have had to know. As flags, they leave inboxes, search, pushes and exports as they were. |
 
 They are kept with the other attributes, so content, checkpoints, snapshots and leaps have no new field. They sort first, so one byte says whether there are any.
+A lock is sought by walking them. This is the thread's CPU time to order one editor's keystroke, over three warm runs of 50,000 on an overloaded machine:
+
+| Level 1 | Level 2 | With 4 locks | With 1,024 |
+|---|---|---|---|
+| 0.9–1.0 µs | 0.8–0.9 µs | 1.1 µs | 9.0–9.2 µs |
+
+A set of locked ids would flatten that, and would have to follow each change of attributes within a delta. It is not worth it until someone locks hundreds.
 
 `!everyone` goes by who is an owner when the inbox is read, not when the mention was made. Followed history is noted before it is checked, so no document is at hand then. It also lets an owner silence a flood afterwards.
 

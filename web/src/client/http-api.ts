@@ -488,8 +488,13 @@ export class HttpApi {
     idempotencyKey = newSecret(),
     name?: string,
     inherited?: readonly string[],
+    without?: readonly string[],
   ): Promise<string> {
-    const call = { method: "POST", body: { participants, name, inherited }, idempotencyKey };
+    const call = {
+      method: "POST",
+      body: { participants, name, inherited, without },
+      idempotencyKey,
+    };
     return (await this.json<{ conversation: string }>(`conversations/${origin}/successor`, call))
       .conversation;
   }

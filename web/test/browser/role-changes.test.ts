@@ -96,7 +96,7 @@ test("an arrow key saves no role, and the focus stays in the list after a remova
   await role.press("ArrowDown");
   expect(await role.inputValue()).toBe("editor");
   await bob.press("ArrowDown", "Enter");
-  await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("reader");
+  await expect.poll(() => alice.document?.participants.get(CAROL)).toBe("contributor");
 
   await bob.page.setViewportSize({ width: 375, height: 667 });
   const row = bob.page.locator(".people .grow", { hasText: long });

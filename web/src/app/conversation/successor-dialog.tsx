@@ -21,6 +21,9 @@ interface Props {
   readonly role?: Role;
 }
 
+/** More are too many to choose among, or to list in a call. */
+const MOST_OFFERED = 2000;
+
 function lowerOf(role: Role, other = role): Role {
   return ROLES.indexOf(other) < ROLES.indexOf(role) ? other : role;
 }
@@ -51,19 +54,26 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
   const names = useRef(new Map<string, string>()).current;
   const roles = document?.participants ?? new Map<string, Role>();
   const absences = absencesIn(conversation);
-  const present = [...roles.keys()].filter(
-    (address) => address !== me && isPresent(absences.get(address)),
+  const present = new Set(
+    [...roles.keys()].filter((address) => address !== me && isPresent(absences.get(address))),
   );
+  const isCrowd = present.size > MOST_OFFERED;
+  /** That of a try which made nothing. Another name would count as the day's second crowd. */
+  const unused = useRef<string>(undefined);
   const lastMs = (document?.messages ?? [])
     .filter((message) => !document?.awaitsMessage(message))
     .reduce((last, { timeMs, changedMs }) => Math.max(last, timeMs, changedMs), 0);
 
-  const create = async (chosen: readonly string[]) => {
+  const create = async (chosen: readonly string[], unwanted: readonly string[]) => {
     // Neither this tab's document nor the server knows of a change that waits in another tab.
     const onDevice = lastRolesIn(await store.shared.unanswered(id).catch(() => []));
     const isRemoved = (address: string) => onDevice.has(address) && !onDevice.get(address);
-    const addresses = chosen.filter((address) => !present.includes(address) || !isRemoved(address));
     const { waitingRoles } = conversation;
+    const changed = [...onDevice.keys(), ...waitingRoles.keys()].filter((it) => present.has(it));
+    const without = isCrowd ? [...unwanted, ...changed.filter(isRemoved)] : undefined;
+    const addresses = (isCrowd ? [...chosen, ...changed] : chosen).filter(
+      (address) => !unwanted.includes(address) && !(present.has(address) && isRemoved(address)),
+    );
     const people = addresses.map((address) => ({
       address,
       role: lowerOf(
@@ -71,27 +81,36 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
         onDevice.get(address),
       ),
     }));
-    const inherited = addresses.filter((address) => present.includes(address));
-    const request = JSON.stringify([people, inherited]);
-    const name = names.get(request) ?? client.newName();
-    names.set(request, name);
-    const making = api.successor(id, people, name, name, inherited).catch((failure: unknown) => {
-      if (!lacksInheritance(failure)) throw failure;
-      if (heldHere.length > 0)
-        throw new HttpError(
-          409,
-          "Your server is being upgraded, and cannot yet tell whom your held edits remove. Try again afterwards.",
-        );
-      return api.successor(id, people, name, name);
-    });
+    const inherited = addresses.filter((address) => present.has(address));
+    const request = JSON.stringify([people, inherited, without]);
+    const key = names.get(request) ?? client.newName();
+    const name = names.get(key) ?? unused.current ?? key;
+    names.set(request, key).set(key, name);
+    unused.current = undefined;
+    const making = api
+      .successor(id, people, key, name, inherited, without)
+      .catch((failure: unknown) => {
+        if (isCrowd || !lacksInheritance(failure)) throw failure;
+        if (heldHere.length > 0)
+          throw new HttpError(
+            409,
+            "Your server is being upgraded, and cannot yet tell whom your held edits remove. Try again afterwards.",
+          );
+        return api.successor(id, people, key, name);
+      });
     return making.catch((failure: unknown) => {
       if (!isUnanswered(failure)) names.delete(request);
+      if (isCrowd && failure instanceof HttpError && failure.status === 422) unused.current = name;
       throw failure;
     });
   };
 
   const submit = (field: (name: string) => string) => {
-    const { addresses, error } = parseAddresses(field("people"));
+    const { addresses, error: mistake } = parseAddresses(field("people"));
+    const unwanted = parseAddresses(field("without"));
+    const stranger = unwanted.addresses.find((address) => !roles.has(address));
+    const error =
+      mistake ?? unwanted.error ?? (stranger && `${stranger} is not in this conversation.`);
     setError(error);
     if (error || isBusy) return;
     setBusy(true);
@@ -103,7 +122,7 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
       held.setAside(id);
       return successor;
     };
-    create(addresses)
+    create(addresses, unwanted.addresses)
       .then((successor) => (brought ? bring(successor) : successor))
       .then(
         (successor) => {
@@ -131,10 +150,16 @@ export function SuccessorDialog({ conversation, newcomers = "", role = "editor" 
             {lastMs > 0 && ` Its last message changed on ${fullTime(lastMs)}.`}
           </p>
         )}
-        {present.length > 0 && (
+        {isCrowd && (
+          <label>
+            All {present.size.toLocaleString()} other people come along, except
+            <input name="without" placeholder="Nobody" autocomplete="off" />
+          </label>
+        )}
+        {present.size > 0 && !isCrowd && (
           <div class="group-members">
             <ul aria-label="People to bring along">
-              {present.map((address) => (
+              {[...present].map((address) => (
                 <li key={address}>
                   <label>
                     <input type="checkbox" name="people" value={address} defaultChecked />

@@ -46,6 +46,10 @@ public final class FrozenConversation {
     return hash;
   }
 
+  public int level() {
+    return level;
+  }
+
   /** What it keeps in memory, as {@link Conversation#weight}. */
   public long weight() {
     return weight;

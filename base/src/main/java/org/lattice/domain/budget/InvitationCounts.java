@@ -24,6 +24,9 @@ public final class InvitationCounts {
   public static final int MOST_IN_ALL = 2000;
   public static final Duration PERIOD = Duration.ofDays(1);
 
+  /** As a guest, all the people whom one successor inherits. There is room for one a day. */
+  public static final String CROWD = "a crowd";
+
   private static final long DAY_NANOS = PERIOD.toNanos();
 
   /** Past so many, which take about 10 MB, the oldest are forgotten early. */
@@ -52,12 +55,16 @@ public final class InvitationCounts {
     boolean full = counts.count(hash(account)) + fresh.size() > MOST_IN_ALL;
     List<String> over =
         List.copyOf(
-            Maps.filterValues(fresh, one -> full || counts.count(one.pair()) >= MOST_FOR_ONE)
-                .keySet());
+            Maps.filterEntries(fresh, one -> isOver(one.getKey(), one.getValue(), full)).keySet());
     if (over.isEmpty()) {
       fresh.values().forEach(invitation -> count(invitation, nowNanos));
     }
     return over;
+  }
+
+  private boolean isOver(String guest, Invitation invitation, boolean full) {
+    int before = counts.count(invitation.pair());
+    return guest.equals(CROWD) ? before > 0 : full || before >= MOST_FOR_ONE;
   }
 
   /** Counts invitations for which another node has found room. */

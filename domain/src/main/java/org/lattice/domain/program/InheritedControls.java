@@ -23,14 +23,15 @@ record InheritedControls(List<Op> creation, List<Op> rest) {
   /**
    * @param originWasRaised its members then follow the level or have been left behind already, be
    *     they known to this host or not
+   * @param moreFollow whether later writes may add contributors too
    */
-  static InheritedControls split(List<Op> ops, boolean originWasRaised) {
+  static InheritedControls split(List<Op> ops, boolean originWasRaised, boolean moreFollow) {
     List<Op> creation = new ArrayList<>();
     List<Op> rest = new ArrayList<>();
     for (Op op : ops) {
       (Levels.toRead(List.of(op)) == Levels.FIRST ? creation : rest).add(op);
     }
-    if (!rest.isEmpty()) {
+    if (moreFollow || !rest.isEmpty()) {
       creation.add(new LevelWish(Levels.SECOND, originWasRaised).op());
       creation.add(MARK);
       for (Op op : rest) {

@@ -83,10 +83,24 @@ final class Instalments {
         List<Op> ops = Stored.delta(given.getContent()).ops();
         yield files
             .bequeath(bequest, Attachment.namedBy(ops).toList())
-            .thenCompose(_ -> write.apply(id, new Change.Plain(ops)))
+            .thenCompose(
+                _ ->
+                    given.getOfCrowd()
+                        ? addCrowd(domain, id, write, ops)
+                        : write.apply(id, new Change.Plain(ops)))
             .thenCompose(outcome -> keepingNoText(domain, id, write, outcome));
       }
     };
+  }
+
+  private static CompletableFuture<Outcome> addCrowd(
+      DomainAccess domain, String id, Write write, List<Op> ops) {
+    return domain.call(
+        services ->
+            services
+                .views()
+                .strangers()
+                .waiving(id, write.writer(), ops, () -> write.apply(id, new Change.Plain(ops))));
   }
 
   private static CompletableFuture<Receipt> created(DomainAccess domain, String id, Write write) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -13,15 +14,19 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Conversation;
+import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
@@ -44,6 +49,8 @@ import org.lattice.domain.proto.SuccessorProto.Instalment;
 import org.lattice.domain.proto.SuccessorProto.Receipt;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.service.DomainAccess;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.session.Strangers;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Store;
 
@@ -66,13 +73,24 @@ public final class Successor {
    * What is left out is as in the origin.
    *
    * @param inherited those of {@code people} who get no more than they would without that list
+   * @param without unless it is null, everyone else comes along, and {@code people} besides
    */
   public record Wish(
       String origin,
       @Nullable String name,
       @Nullable String title,
       @Nullable Map<String, Role> people,
-      Set<String> inherited) {
+      Set<String> inherited,
+      @Nullable Set<String> without) {
+    public Wish(
+        String origin,
+        @Nullable String name,
+        @Nullable String title,
+        @Nullable Map<String, Role> people,
+        Set<String> inherited) {
+      this(origin, name, title, people, inherited, null);
+    }
+
     public Wish(
         String origin,
         @Nullable String name,
@@ -82,9 +100,18 @@ public final class Successor {
     }
 
     Map<String, Role> peopleGiven(Map<String, Role> remaining) {
-      Map<String, Role> all = new HashMap<>(requireNonNullElse(people, remaining));
+      Map<String, Role> all =
+          new HashMap<>(people == null || without != null ? remaining : Map.of());
+      requireNonNullElse(without, Set.<String>of()).forEach(all::remove);
+      all.putAll(requireNonNullElse(people, Map.of()));
       inherited.forEach(address -> Remaining.lower(all, address, remaining.get(address)));
       return all;
+    }
+
+    Set<String> contributors() {
+      return people == null
+          ? Set.of()
+          : Maps.filterValues(people, role -> role == Role.CONTRIBUTOR).keySet();
     }
   }
 
@@ -162,6 +189,10 @@ public final class Successor {
 
   /** What tells this call from another with its key. A denial stores its digest. */
   private Change request() {
+    return new Change.Plain(List.of(new Op.SetAttribute("successor", digest())));
+  }
+
+  private String digest() {
     Hasher hasher = Hashing.sha256().newHasher();
     Map<String, Role> people = wish.people() == null ? null : new TreeMap<>(wish.people());
     for (Object part : Arrays.asList(wish.name(), wish.title(), people)) {
@@ -171,7 +202,10 @@ public final class Successor {
     wish.inherited().stream()
         .sorted()
         .forEach(address -> hasher.putInt(address.length()).putUnencodedChars(address));
-    return new Change.Plain(List.of(new Op.SetAttribute("successor", hasher.hash().toString())));
+    if (wish.without() != null) {
+      hasher.putInt(-1).putUnencodedChars(new TreeSet<>(wish.without()).toString());
+    }
+    return hasher.hash().toString();
   }
 
   private CompletableFuture<Outcome> begin() {
@@ -180,13 +214,56 @@ public final class Successor {
             wish.origin(),
             document ->
                 domain.call(
-                    services -> copy(document.freeze(), Remaining.in(services.ledger(), document))))
+                    services ->
+                        begin(
+                            services,
+                            document.freeze(),
+                            Remaining.in(services.ledger(), document))))
         // Another try may have got in first, from another version.
         .exceptionallyCompose(
             failure ->
                 DeniedException.hasCode(Absence.cause(failure), DeniedException.KEY_REUSED)
                     ? send(instalment(0)).thenCompose(this::resume)
                     : failedFuture(failure));
+  }
+
+  private CompletableFuture<Outcome> begin(
+      Services services, FrozenConversation origin, Map<String, Role> found) {
+    Map<String, Role> people = wish.peopleGiven(found);
+    if (people.size() + (people.containsKey(caller.address()) ? 0 : 1) > Limits.PARTICIPANTS) {
+      throw new DeniedException(
+          Refusal.TOO_LARGE, "A conversation may have " + Limits.PARTICIPANTS + " participants.");
+    }
+    if (services.ledger().format() < InheritedCrowd.FIRST_FORMAT
+        || people.size() <= Crowd.MOST_LISTED
+        || !crowdOf(origin).isManyOf(people)) {
+      return copy(origin, found, false);
+    }
+    return mayBringCrowd()
+        .thenCompose(
+            may ->
+                may || InheritedCrowd.fitOneWrite(people)
+                    ? copy(origin, found, may)
+                    : failedFuture(secondCrowd()));
+  }
+
+  private CompletableFuture<Boolean> mayBringCrowd() {
+    return domain.call(
+        services -> services.views().strangers().admitsCrowd(caller.address(), caller.token(), id));
+  }
+
+  private static DeniedException secondCrowd() {
+    return new DeniedException(
+        Strangers.CODE,
+        "An account may bring a crowd into one new conversation a day. Your operator can exempt you.");
+  }
+
+  /** A wish for the next rule level can be refused, and so belongs into the creation. */
+  private InheritedCrowd crowdOf(FrozenConversation origin) {
+    Set<String> apart =
+        new HashSet<>(origin.level() == Levels.FIRST ? wish.contributors() : Set.of());
+    apart.add(caller.address());
+    return new InheritedCrowd(origin, apart);
   }
 
   /** Copies the version that the first try did, for the people whom it found. */
@@ -204,14 +281,42 @@ public final class Successor {
     }
     long version =
         source.isEmpty() ? 0 : Long.parseLong(Splitter.on('#').splitToList(source).get(1));
-    return recognise(earlier, version, people)
+    boolean crowd = InheritedCrowd.isMarkedIn(creation);
+    return recognise(earlier, version, people, crowd)
         .exceptionallyCompose(
             failure ->
                 DeniedException.hasCode(Absence.cause(failure), DeniedException.NOT_FOUND)
                     ? reads()
                         .at(wish.origin(), version, aside)
-                        .thenCompose(then -> copy(then, people))
+                        .thenCompose(
+                            then -> crowd ? resumeCrowd(then, people) : copy(then, people, false))
                     : failedFuture(failure));
+  }
+
+  /** It asks for room again, since anyone can write a creation that looks like a first try. */
+  private CompletableFuture<Outcome> resumeCrowd(
+      FrozenConversation then, Map<String, Role> created) {
+    return mayBringCrowd()
+        .thenCompose(
+            may -> {
+              if (!may) {
+                throw secondCrowd();
+              }
+              return reads()
+                  .start(
+                      wish.origin(),
+                      now ->
+                          domain.call(
+                              services -> completedFuture(Remaining.in(services.ledger(), now))));
+            })
+        .thenCompose(
+            remaining -> {
+              Map<String, Role> found = new HashMap<>(remaining);
+              found.keySet().removeIf(Predicate.not(crowdOf(then)::has));
+              then.participants().forEach((address, role) -> Remaining.lower(found, address, role));
+              found.putAll(created);
+              return copy(then, found, true);
+            });
   }
 
   /**
@@ -219,7 +324,7 @@ public final class Successor {
    * now. It copies nothing, since anyone can write the attribute that names the version.
    */
   private CompletableFuture<Outcome> recognise(
-      Receipt earlier, long version, Map<String, Role> found) {
+      Receipt earlier, long version, Map<String, Role> found, boolean crowd) {
     return reads()
         .startUnchecked(
             wish.origin(),
@@ -229,7 +334,8 @@ public final class Successor {
                   ? completedFuture(document.freeze())
                   : services.rewinds().to(wish.origin(), version, aside);
             })
-        .thenCompose(then -> aside.run(() -> plan(then, wish.peopleGiven(found)).instalments()))
+        .thenCompose(
+            then -> aside.run(() -> plan(then, wish.peopleGiven(found), crowd).instalments()))
         .thenCompose(
             all -> {
               List<Op> made = new ArrayList<>(Stored.delta(earlier.getCreation()).ops());
@@ -256,14 +362,15 @@ public final class Successor {
     return new Outcome.Saved(last.getVersion(), last.getHash());
   }
 
-  private CompletableFuture<Outcome> copy(FrozenConversation origin, Map<String, Role> found) {
+  private CompletableFuture<Outcome> copy(
+      FrozenConversation origin, Map<String, Role> found, boolean crowd) {
     Map<String, Role> people = wish.peopleGiven(found);
     return domain
         .call(services -> completedFuture(services.ledger().store()))
         .thenCompose(
             store ->
                 aside
-                    .run(() -> plan(origin, people))
+                    .run(() -> plan(origin, people, crowd))
                     .thenApply(plan -> plan.within(domain.settings().commons().smallest()))
                     .thenCompose(plan -> checkFiles(origin.id(), plan))
                     .thenApply(plan -> plan.weighed(store, origin.id())))
@@ -271,11 +378,19 @@ public final class Successor {
             all -> {
               CompletableFuture<Receipt> last = completedFuture(Receipt.getDefaultInstance());
               for (Instalment.Builder next : all) {
-                last = last.thenCompose(_ -> send(next));
+                last =
+                    last.thenCompose(_ -> next.getOfCrowd() ? sendUnlessSaved(next) : send(next));
               }
               return last;
             })
         .thenApply(Successor::saved);
+  }
+
+  /** An earlier try may have found other people for it. */
+  private CompletableFuture<Receipt> sendUnlessSaved(Instalment.Builder instalment) {
+    return send(instalment.clone().clearDelta())
+        .thenCompose(
+            earlier -> earlier.getVersion() > 0 ? completedFuture(earlier) : send(instalment));
   }
 
   /** The caller may have typed the digest of a file from before their time. */
@@ -304,7 +419,7 @@ public final class Successor {
   }
 
   /** All are made first, so that what cannot be copied is refused before anything is written. */
-  private Plan plan(FrozenConversation origin, Map<String, Role> people) {
+  private Plan plan(FrozenConversation origin, Map<String, Role> people, boolean hasCrowd) {
     Document document = origin.document();
     Map<String, String> attributes = new TreeMap<>(document.attributes());
     attributes.remove(PrivateReplies.PARENT);
@@ -322,9 +437,19 @@ public final class Successor {
     attributes.forEach((key, value) -> ops.add(new Op.SetAttribute(key, value)));
     Map<String, Role> others = new TreeMap<>(people);
     others.remove(caller.address());
+    List<List<Op>> invitations = List.of();
+    if (hasCrowd) {
+      InheritedCrowd crowd = crowdOf(origin);
+      Op mark = InheritedCrowd.mark(digest());
+      ops.add(mark);
+      invitations = crowd.writes(people, mark);
+      others.keySet().removeIf(crowd::has);
+    }
     others.forEach((address, role) -> ops.add(new Op.SetParticipant(address, role)));
 
-    var parts = InheritedControls.split(ops, document.level() > Levels.FIRST);
+    var parts =
+        InheritedControls.split(
+            ops, origin.level() > Levels.FIRST, hasCrowd && hasContributors(origin));
     List<Instalment.Builder> all = new ArrayList<>();
     all.add(instalment(0).setCreation(encode(parts.creation())));
     if (!parts.rest().isEmpty()) {
@@ -337,7 +462,15 @@ public final class Successor {
       Attachment.namedBy(batch).forEach(file -> files.put(file.digest(), all.size()));
       all.add(instalment(all.size()).setContent(encode(batch)));
     }
+    for (List<Op> batch : invitations) {
+      bulk += Conversation.firstGrowth(batch);
+      all.add(instalment(all.size()).setContent(encode(batch)).setOfCrowd(true));
+    }
     return new Plan(all, files, bulk);
+  }
+
+  private boolean hasContributors(FrozenConversation origin) {
+    return origin.participants().containsValue(Role.CONTRIBUTOR) || !wish.contributors().isEmpty();
   }
 
   private ByteString encode(List<Op> ops) {

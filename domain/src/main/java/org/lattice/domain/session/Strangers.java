@@ -1,5 +1,7 @@
 package org.lattice.domain.session;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -8,12 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.WriterId;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.budget.InvitationCounts;
@@ -32,7 +36,7 @@ import org.lattice.platform.LruMap;
  * it. See journal/inviting-strangers.md.
  */
 public final class Strangers {
-  static final String CODE = "too_many_invitations";
+  public static final String CODE = "too_many_invitations";
 
   private static final int MOST_CONVERSATIONS = 200;
 
@@ -51,6 +55,8 @@ public final class Strangers {
 
   private final Map<String, Long> fullLookNanos = new LruMap<>(MOST_ACCOUNTS);
 
+  private final Multiset<Waiver> waivers = ConcurrentHashMultiset.create();
+
   private Finder finder = (_, _) -> CompletableFuture.completedFuture(Set.of());
 
   /** Looks through an account's conversations, in every shard. */
@@ -58,6 +64,8 @@ public final class Strangers {
     /** Gives those who have written in so many of the latest. */
     CompletableFuture<Set<String>> acquaintances(String account, int conversations);
   }
+
+  private record Waiver(String conversation, WriterId writer, List<Op> ops) {}
 
   public Strangers(Loop loop, Ledger ledger, SharedInvitations counts) {
     this.loop = loop;
@@ -67,6 +75,27 @@ public final class Strangers {
 
   public void setFinder(Finder other) {
     finder = other;
+  }
+
+  /** Counts the bringing of a crowd into a successor, if there is room. A repeat counts once. */
+  public CompletableFuture<Boolean> admitsCrowd(String account, String token, String successor) {
+    if (isExempt(account, Tokens.key(token))) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Inviting.Builder wish = Inviting.newBuilder().setAccount(account).setOccasion(successor);
+    return counts.take(wish.addGuests(InvitationCounts.CROWD).build()).thenApply(List::isEmpty);
+  }
+
+  /**
+   * While it runs, that very write of a crowd that was {@linkplain #admitsCrowd admitted} is free.
+   */
+  public <T> CompletableFuture<T> waiving(
+      String conversation, WriterId writer, List<Op> ops, Supplier<CompletableFuture<T>> write) {
+    Waiver waiver = new Waiver(conversation, writer, ops);
+    waivers.add(waiver);
+    return CompletableFuture.completedFuture(waiver)
+        .thenCompose(_ -> write.get())
+        .whenComplete((_, _) -> waivers.remove(waiver));
   }
 
   /** Cheap for a keystroke. */
@@ -128,6 +157,10 @@ public final class Strangers {
 
     /** Counts a delta that {@link #limits} applies to, if there is room. */
     boolean admits(Conversation document, Delta delta) {
+      if (delta.number() == 1
+          && waivers.contains(new Waiver(document.id(), delta.writer(), delta.ops()))) {
+        return true;
+      }
       String account = delta.writer().author();
       Set<String> guests = new LinkedHashSet<>();
       for (Op op : delta.ops()) {

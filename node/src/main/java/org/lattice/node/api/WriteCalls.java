@@ -72,7 +72,8 @@ final class WriteCalls {
       @Nullable String name,
       @Nullable String title,
       @Nullable List<Bodies.Participant> participants,
-      @Nullable List<String> inherited) {}
+      @Nullable List<String> inherited,
+      @Nullable List<String> without) {}
 
   private record Settings(
       @Nullable String title,
@@ -151,7 +152,7 @@ final class WriteCalls {
   static CompletableFuture<Response> succeed(Call call) {
     Continuation body =
         call.request().bodyBytes() == 0
-            ? new Continuation(null, null, null, null)
+            ? new Continuation(null, null, null, null, null)
             : call.request().json(Continuation.class);
     Map<String, Role> people =
         body.participants() == null
@@ -162,16 +163,15 @@ final class WriteCalls {
                         one -> PeopleCalls.address(one.address()),
                         one -> Bodies.role(one.role()),
                         (_, last) -> last));
-    Set<String> inherited =
-        body.inherited() == null
-            ? Set.of()
-            : Set.copyOf(body.inherited().stream().map(PeopleCalls::address).toList());
+    Set<String> inherited = addresses(requireNonNullElse(body.inherited(), List.of()));
+    Set<String> without = body.without() == null ? null : addresses(body.without());
     Successor successor =
         new Successor(
             call.domain(),
             call.server().loop(),
             caller(call),
-            new Successor.Wish(call.conversation(), body.name(), body.title(), people, inherited),
+            new Successor.Wish(
+                call.conversation(), body.name(), body.title(), people, inherited, without),
             new ReadCalls.OnRenderer(call.server().renderer(), call.address()));
     checkName(successor.id());
     return successor
@@ -179,6 +179,10 @@ final class WriteCalls {
         .thenCompose(_ -> call.takeMemory(true))
         .thenCompose(_ -> successor.run())
         .thenApply(outcome -> answer(201, successor.id(), null, outcome));
+  }
+
+  private static Set<String> addresses(List<String> given) {
+    return Set.copyOf(given.stream().map(PeopleCalls::address).toList());
   }
 
   private static void checkName(String conversation) {

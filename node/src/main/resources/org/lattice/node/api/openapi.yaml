@@ -643,6 +643,10 @@ paths:
                   type: array
                   description: Those of `participants` who get no more access than they would without that list.
                   items: { type: string }
+                without:
+                  type: array
+                  description: Everyone who is present comes along but these, and `participants` besides.
+                  items: { type: string }
       responses:
         "201": { $ref: "#/components/responses/Saved" }
         default: { $ref: "#/components/responses/Error" }
@@ -1183,7 +1187,7 @@ components:
     Role: { type: string, enum: [owner, editor, contributor, reader] }
     Attributes:
       type: object
-      description: When setting, an empty value removes its key.
+      description: When setting, an empty value removes its key. Owners can also set a conversation's `!lock.ID`, `!invite`, `!everyone`, `!title` and `!summary` to `1`.
       additionalProperties: { type: string }
     Listed:
       type: object
