@@ -11,9 +11,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.load.audit.Observation.Kind;
@@ -70,7 +73,14 @@ public final class Audit {
   public static Audit run(Subject subject, Servers servers, @Nullable HistoryRecorder recorder)
       throws IOException, InterruptedException {
     var audit = new Audit(subject, servers, recorder);
-    var next = new AtomicInteger();
+    // A hot conversation's bucket takes as long as many others, which are checked meanwhile.
+    Queue<Integer> next =
+        IntStream.range(0, ObservationLog.BUCKETS)
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    bucket -> -subject.logs().stream().mapToInt(log -> log.chunksOf(bucket)).sum()))
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
     Parallel.forEach(IntStream.range(0, BUCKETS_AT_ONCE).boxed().toList(), _ -> audit.drain(next));
     return audit;
   }
@@ -90,11 +100,9 @@ public final class Audit {
     return deliveries;
   }
 
-  private void drain(AtomicInteger next) throws IOException, InterruptedException {
+  private void drain(Queue<Integer> next) throws IOException, InterruptedException {
     Deliveries own = newDeliveries();
-    for (int bucket = next.getAndIncrement();
-        bucket < ObservationLog.BUCKETS;
-        bucket = next.getAndIncrement()) {
+    for (Integer bucket = next.poll(); bucket != null; bucket = next.poll()) {
       Collection<History> histories = downloadHistories(bucket);
       checkObservations(bucket, histories, own);
       if (subject.share().compares(bucket)) {

@@ -22,6 +22,7 @@ public final class ObservationLog implements Closeable {
   private static final class Bucket {
     final ByteBuffer tail = ByteBuffer.allocate(CHUNK_BYTES);
     final ImmutableLongArray.Builder chunkOffsets = ImmutableLongArray.builder();
+    int chunks;
   }
 
   private final RandomAccessFile file;
@@ -51,6 +52,7 @@ public final class ObservationLog implements Closeable {
         throw new UncheckedIOException(e);
       }
       bucket.chunkOffsets.add(fileBytes);
+      bucket.chunks++;
       fileBytes += CHUNK_BYTES;
       bucket.tail.clear();
     }
@@ -59,6 +61,11 @@ public final class ObservationLog implements Closeable {
   /** Takes no more. After this, any thread may read. */
   public void seal() {
     sealed = true;
+  }
+
+  /** About how many observations a bucket has, in chunks. */
+  int chunksOf(int index) {
+    return buckets[index].chunks;
   }
 
   /** Gives a bucket's observations in the order that they were made. */
