@@ -11,6 +11,7 @@ import {
 } from "../../client";
 import { MentionWatch } from "../alerts/mention-watch";
 import { Notifications } from "../alerts/notifications";
+import { DOZE_AFTER_MS } from "../conversation/dozing";
 import { explainRefusal } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
 import { toast } from "../ui/toasts";
@@ -51,6 +52,7 @@ export class Session {
   /** Fires some time after a connection that did not resume the news, for what has changed unheard. */
   private readonly catchUps = new Listeners();
   private catchUpTimer = setTimeout(() => this.inbox.refresh(), SOCKET_WAIT_MS);
+  private dozeTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly profileLoads: Throttle = new Throttle(0, () =>
     loadProfile(this.api, this.profileLoads.retryIfPassing),
   );
@@ -114,9 +116,8 @@ export class Session {
       signal.addEventListener("abort", unsubscribe);
     addEventListener("pagehide", () => store.writeNow(), { signal });
     addEventListener("online", () => this.client.retryNow(), { signal });
-    // A hidden tab's next try may be a minute away.
-    const retryIfShown = () => document.hidden || this.client.retryNow();
-    document.addEventListener("visibilitychange", retryIfShown, { signal });
+    document.addEventListener("visibilitychange", () => this.shownOrHidden(), { signal });
+    if (document.hidden) this.shownOrHidden();
     // The server does not announce a new name.
     addEventListener("focus", () => this.profileLoads.request(), { signal });
     document.addEventListener("visibilitychange", () => this.inboxPace.reconsider(), { signal });
@@ -176,6 +177,7 @@ export class Session {
     this.inbox.close();
     this.inboxPace.reset();
     clearTimeout(this.catchUpTimer);
+    clearTimeout(this.dozeTimer);
     this.notifications.close();
     this.profileLoads.cancel();
     this.errands.close();
@@ -184,6 +186,17 @@ export class Session {
     this.client.close();
     this.typing.close();
     this.store.release();
+  }
+
+  private shownOrHidden(): void {
+    clearTimeout(this.dozeTimer);
+    if (document.hidden) {
+      this.dozeTimer = setTimeout(() => this.client.setDozing(true), DOZE_AFTER_MS);
+    } else {
+      this.client.setDozing(false);
+      // A hidden tab's next try may be a minute away.
+      this.client.retryNow();
+    }
   }
 
   private releaseIfSaved(conversation: Conversation): void {

@@ -2,7 +2,7 @@ import { useEffect } from "preact/hooks";
 import type { Conversation } from "../../client";
 
 /** A glance at another tab does not take its person out of the conversation. */
-const DOZE_AFTER_MS = 30_000;
+export const DOZE_AFTER_MS = 30_000;
 
 /** A tab that stays hidden leaves the room and gets no updates, until it is shown again. */
 export function useDozing(conversation: Conversation): void {

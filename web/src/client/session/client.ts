@@ -102,6 +102,11 @@ export class Client {
     return state === "saved" && this.unheard.size > 0 ? "refused" : state;
   }
 
+  /** Says that nobody is looking. That spares the server, and a failed node is noticed later. */
+  setDozing(isDozing: boolean): void {
+    this.connection.setDozing(isDozing);
+  }
+
   /** The program has dealt with the conversation's refusal, so `saveState` can be "saved" again. */
   dismissRefusal(id: string): void {
     this.unheard.delete(id);

@@ -145,6 +145,16 @@ export class Connection {
     if (this.queuedBytes >= FRAME_BYTES) this.flush();
   }
 
+  /** See `Client.setDozing`. */
+  setDozing(value: boolean): void {
+    if (value === this.watchdog.isDozing) return;
+    this.watchdog.isDozing = value;
+    this.send({ case: "dozing", value });
+    // The node answers at once, unless it has failed meanwhile.
+    if (!value && this.state === "connected" && this.promisedMs > this.silenceMs)
+      this.watchdog.submitted();
+  }
+
   /** Cuts a wait short, as when the device is back online. */
   retryNow(): void {
     if (this.state === "connecting" && !this.socket) this.reconnect();
@@ -240,6 +250,7 @@ export class Connection {
       case: "hello",
       value: { protocol: PROTOCOL, token, inboxNews, newsMark: this.newsMark, level: NEWEST_LEVEL },
     });
+    if (this.watchdog.isDozing) this.send({ case: "dozing", value: true });
     this.listener.opened();
   }
 

@@ -26,6 +26,8 @@ export class Watchdog {
   crowdMs = 0;
   /** A node that asks for edits to be gathered is short of time, and so are its siblings. */
   gatherMs = 0;
+  /** Promises then tell nothing of a crowd. */
+  isDozing = false;
   private dueAt = Infinity;
   private doubts = 0;
   private doubtedAt = 0;
@@ -41,7 +43,8 @@ export class Watchdog {
   heard(nextMs: number): void {
     this.stop();
     if (performance.now() - this.doubtedAt > DOUBT_MEMORY_MS) this.doubts = 0;
-    if (nextMs >= IDLE_PROMISE_MS) this.crowdMs = Math.min(nextMs - IDLE_PROMISE_MS, MOST_CROWD_MS);
+    if (nextMs >= IDLE_PROMISE_MS && !this.isDozing)
+      this.crowdMs = Math.min(nextMs - IDLE_PROMISE_MS, MOST_CROWD_MS);
     this.expect(nextMs);
   }
 

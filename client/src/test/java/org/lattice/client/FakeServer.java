@@ -143,7 +143,9 @@ public final class FakeServer {
             case CURSORS -> share(message.getCursors().getCursors(0));
             case WATCH_INBOX -> send(message().setInboxChanged(ID));
             case STANDBY -> standsByFor = message.getStandby().getNode();
-            case HEAR_AGAIN, LIST_PARTICIPANTS -> {} // It keeps no presence, and lists everyone.
+            case HEAR_AGAIN,
+                LIST_PARTICIPANTS,
+                DOZING -> {} // It keeps no presence, and lists everyone.
             case KIND_NOT_SET -> throw new AssertionError("an empty message");
           }
           if (address.isEmpty()) {

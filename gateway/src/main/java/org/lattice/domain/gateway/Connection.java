@@ -34,6 +34,9 @@ final class Connection extends Chain.Link<Connection> {
 
   long beatDueNanos;
 
+  /** It has said that nobody is looking. */
+  boolean dozes;
+
   /** Whether it is sent a {@link Bookmark} now and then, and from when on the next. */
   boolean takesBookmarks;
 

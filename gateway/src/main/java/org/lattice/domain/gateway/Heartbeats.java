@@ -30,6 +30,9 @@ final class Heartbeats {
   private static final long LONGEST_GAP_NANOS = 10 * SECOND;
   private static final long LONGEST_PROMISE_NANOS = 30 * SECOND;
 
+  /** Proxies close a socket that is silent for half a minute or more. */
+  private static final long DOZING_GAP_NANOS = 25 * SECOND;
+
   private static final long BATCH_NANOS = 50 * MILLI;
   private static final int WRITES_PER_TURN = 64;
 
@@ -50,12 +53,15 @@ final class Heartbeats {
   private final BooleanSupplier stuck;
   private final Counter sent;
   private final Alarm alarm;
+  private final Pulse idle = new Pulse(3, IDLE_GAP_NANOS, 600 * MILLI);
+  private final Pulse dozing = new Pulse(4, DOZING_GAP_NANOS, SECOND);
   private final List<Pulse> pulses =
       List.of(
           new Pulse(0, 400 * MILLI, 250 * MILLI),
           new Pulse(1, 800 * MILLI, 300 * MILLI),
           new Pulse(2, 1600 * MILLI, 400 * MILLI),
-          new Pulse(3, IDLE_GAP_NANOS, 600 * MILLI));
+          idle,
+          dozing);
 
   /** How late heartbeats have lately been. A busy node promises less, and so keeps its clients. */
   private long latenessNanos;
@@ -99,7 +105,7 @@ final class Heartbeats {
   }
 
   void add(Connection connection) {
-    move(connection, pulses.getLast(), loop.nanos());
+    move(connection, idle, loop.nanos());
   }
 
   void remove(Connection connection) {
@@ -122,6 +128,17 @@ final class Heartbeats {
   void quicken(Connection connection) {
     if (connection.pulse != null && connection.pulse != pulses.getFirst()) {
       move(connection, pulses.getFirst(), loop.nanos());
+    }
+  }
+
+  /**
+   * One that wakes is written to at once, which shows it whether this node has failed meanwhile.
+   */
+  void setDozing(Connection connection, boolean dozes) {
+    connection.dozes = dozes;
+    if (!dozes && dozing.equals(connection.pulse)) {
+      move(connection, idle, loop.nanos());
+      connection.send(ByteString.EMPTY);
     }
   }
 
@@ -151,12 +168,12 @@ final class Heartbeats {
     if (now - warnedNanos >= WARNING_GAP_NANOS) {
       warnedNanos = now;
       idleUnwarned = true;
-      pulses.subList(0, pulses.size() - 1).forEach(Heartbeats::warn);
+      pulses.subList(0, idle.rank).forEach(Heartbeats::warn);
     } else if (!persists) {
       idleUnwarned = false;
     } else if (idleUnwarned && now - warnedNanos >= IDLE_WARNING_NANOS) {
       idleUnwarned = false;
-      warn(pulses.getLast());
+      warn(idle);
     }
   }
 
@@ -168,7 +185,7 @@ final class Heartbeats {
 
   private void write(Connection connection, Pulse pulse, long now) {
     move(connection, pulse, now);
-    connection.flush(siblingAway ? STAY : pulse.promise);
+    connection.flush(siblingAway && pulse != dozing ? STAY : pulse.promise);
   }
 
   private void move(Connection connection, Pulse pulse, long now) {
@@ -190,7 +207,6 @@ final class Heartbeats {
     budgetTheIdle();
     int writes = 0;
     for (Pulse pulse : pulses) {
-      Pulse slower = pulses.get(Math.min(pulse.rank + 1, pulses.size() - 1));
       for (Connection connection; (connection = pulse.connections.first()) != null; ) {
         long left = connection.beatDueNanos - now;
         if (left > 0
@@ -200,13 +216,16 @@ final class Heartbeats {
         }
         noteLateness(Math.max(0, -left - BATCH_NANOS), now);
         sent.add(1);
-        write(connection, slower, now);
+        write(connection, slower(pulse, connection), now);
       }
     }
   }
 
+  private Pulse slower(Pulse pulse, Connection connection) {
+    return pulses.get(Math.min(pulse.rank + 1, connection.dozes ? dozing.rank : idle.rank));
+  }
+
   private void budgetTheIdle() {
-    Pulse idle = pulses.getLast();
     long wanted = idle.connections.size() * GAP_PER_IDLE_CLIENT_NANOS;
     // It shrinks slowly, so that nobody falls due much before those ahead in the line.
     long least = Math.max(IDLE_GAP_NANOS, idle.gapNanos - BATCH_NANOS / 4);

@@ -197,6 +197,7 @@ final class Input implements ClientInput {
       case LIST_PARTICIPANTS -> dealings.listParticipants(message.getListParticipants());
       case WATCH_INBOX -> dealings.watchInbox(message.getWatchInbox());
       case HEAR_AGAIN -> gateway.routes().watches().hearAgain(connection, message.getHearAgain());
+      case DOZING -> gateway.heartbeats().setDozing(connection, message.getDozing());
       case KIND_NOT_SET -> {}
     }
   }

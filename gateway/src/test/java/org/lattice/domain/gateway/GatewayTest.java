@@ -81,6 +81,21 @@ final class GatewayTest implements ClientLink {
   }
 
   @Test
+  void aClientThatDozesGetsRareHeartbeatsAndAFrameAsSoonAsItWakes() {
+    write(ClientMessage.newBuilder().setDozing(true));
+    scheduler.runFor(ofSeconds(5));
+    frames.clear();
+    scheduler.runFor(ofSeconds(100));
+    assertThat(frames).hasSize(4).allMatch(frame -> frame.getNextMs() > 25_000);
+
+    frames.clear();
+    write(ClientMessage.newBuilder().setDozing(false));
+    assertThat(frames).singleElement().matches(frame -> frame.getNextMs() < 4000);
+    scheduler.runFor(ofSeconds(10));
+    assertThat(frames).hasSize(5);
+  }
+
+  @Test
   void whatWasMeantForAnEarlierSessionOrOpenIsDropped() {
     ToShard.Open lost = last(ToShard.Open.class);
     split();
