@@ -20,16 +20,21 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.SegmentCommitInfo;
+import org.apache.lucene.index.SegmentInfo;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.StandardDirectoryReader;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.Weight;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.backup.Dumps;
 import org.lattice.domain.index.CheckedDirectory;
@@ -111,7 +116,7 @@ public final class Residue {
           ByteBuffer.wrap(Files.readAllBytes(file)),
           entry -> attempt(file, () -> contents.searchEntry(entry)));
     } else if (isIndex(file.resolveSibling("")) && Files.size(file) > 0) {
-      unread.add(new Unread(file, "it is in no commit of the index"));
+      unread.add(new Unread(file, "it is in no whole segment of the index"));
     } else {
       searchIfBackup(file, rows);
     }
@@ -165,29 +170,45 @@ public final class Residue {
     }
   }
 
-  /** A scorer, unlike a search, does not leave out deleted entries. */
+  /** Segment by segment, since a node commits them only now and then. */
   private void searchIndex(Path folder) throws IOException {
     try (Directory files = new CheckedDirectory(new NIOFSDirectory(folder))) {
-      if (!DirectoryReader.indexExists(files)) {
-        return;
-      }
-      for (IndexCommit commit : DirectoryReader.listCommits(files)) {
-        try (DirectoryReader reader = DirectoryReader.open(commit)) {
-          IndexSearcher searcher = new IndexSearcher(reader);
-          String word = Grams.withSingleSpaces(Folding.fold(needle.text()));
-          Weight weight =
-              searcher.createWeight(
-                  searcher.rewrite(Grams.query(List.of(word))), ScoreMode.COMPLETE_NO_SCORES, 1);
-          for (LeafReaderContext segment : reader.leaves()) {
-            Scorer scorer = weight.scorer(segment);
-            if (scorer != null && scorer.iterator().nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-              findings.add(new Finding(folder, "index", ""));
-            }
-          }
+      if (DirectoryReader.indexExists(files)) {
+        for (IndexCommit commit : DirectoryReader.listCommits(files)) {
+          commit.getFileNames().forEach(name -> indexed.add(folder.resolve(name)));
         }
-        commit.getFileNames().forEach(name -> indexed.add(folder.resolve(name)));
+      }
+      for (String name : files.listAll()) {
+        if (name.endsWith(".si")) {
+          attempt(folder.resolve(name), () -> searchSegment(folder, files, name));
+        }
       }
     }
+  }
+
+  /** It is opened without its deletions. */
+  private void searchSegment(Path folder, Directory files, String infoFile) throws IOException {
+    byte[] id = new byte[StringHelper.ID_LENGTH];
+    try (IndexInput header = files.openInput(infoFile, IOContext.READONCE)) {
+      header.seek(Integer.BYTES);
+      header.seek(CodecUtil.headerLength(header.readString()));
+      header.readBytes(id, 0, id.length);
+    }
+    Codec codec = Codec.getDefault();
+    SegmentInfo info =
+        codec
+            .segmentInfoFormat()
+            .read(files, IndexFileNames.parseSegmentName(infoFile), id, IOContext.DEFAULT);
+    info.setCodec(codec);
+    SegmentInfos alone = new SegmentInfos(info.getVersion().major);
+    alone.add(new SegmentCommitInfo(info, 0, 0, -1, -1, -1, id));
+    try (DirectoryReader reader = StandardDirectoryReader.open(files, alone, null, null)) {
+      String word = Grams.withSingleSpaces(Folding.fold(needle.text()));
+      if (new IndexSearcher(reader).count(Grams.query(List.of(word))) > 0) {
+        findings.add(new Finding(folder, "index", ""));
+      }
+    }
+    info.files().forEach(name -> indexed.add(folder.resolve(name)));
   }
 
   private static boolean isIndex(Path path) {
