@@ -78,6 +78,11 @@ class DomainTest {
 
   private final class Log implements ReplicatedLog {
     @Override
+    public boolean forgetThrough(long index) {
+      return true;
+    }
+
+    @Override
     public void start(StateMachine machine) {
       machines.add(machine);
     }

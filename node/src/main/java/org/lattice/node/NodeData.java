@@ -33,7 +33,7 @@ public final class NodeData {
    */
   private static final List<String> PARTS = List.of("log", ShardFolders.NAME, "store");
 
-  private static final String ASIDE = "set-aside-";
+  private static final String ASIDE = ShardFolders.SET_ASIDE;
   private static final Set<PosixFilePermission> PRIVATE =
       PosixFilePermissions.fromString("rwx------");
 

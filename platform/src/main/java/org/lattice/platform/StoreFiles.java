@@ -63,6 +63,11 @@ public interface StoreFiles {
     return (1L << 30) + storeBytes;
   }
 
+  /** The folders in which this node keeps earlier rows: set aside, or on their way to a sibling. */
+  default List<String> oldData() {
+    return List.of();
+  }
+
   /** Flushes the store first. */
   Image image();
 

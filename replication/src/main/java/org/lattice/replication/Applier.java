@@ -133,10 +133,27 @@ final class Applier {
     }
   }
 
-  private void flushIfDue() {
-    if (flushing || log.bytesBetween(flushed, settled.index()) < flushBytes) {
-      return;
+  /** See {@link ReplicatedLog#forgetThrough}. */
+  boolean forgetThrough(long index) {
+    long first = log.firstInCleanFileAfter(index);
+    if (first <= log.first()) {
+      return !log.isDeleting();
     }
+    if (first <= Math.min(flushed, retention.firstNeeded())) {
+      log.compact(first);
+    } else if (first > flushed && first <= settled.index() && !flushing) {
+      flush();
+    }
+    return false;
+  }
+
+  private void flushIfDue() {
+    if (!flushing && log.bytesBetween(flushed, settled.index()) >= flushBytes) {
+      flush();
+    }
+  }
+
+  private void flush() {
     flushing = true;
     long target = settled.index();
     measureAfter(

@@ -159,6 +159,12 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public boolean forgetThrough(long index) {
+    Running current = current();
+    return current != null && current.forgetThrough(index);
+  }
+
+  @Override
   public void fork(Fork fork) {
     requireNonNull(running).fork(fork);
   }

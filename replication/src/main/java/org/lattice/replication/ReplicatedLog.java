@@ -56,6 +56,12 @@ public interface ReplicatedLog {
    */
   Backup backup();
 
+  /**
+   * Works towards having no entry up to an applied one in any of this node's files, and returns
+   * whether that is so. Ask until it is. It takes a later entry that every sibling has.
+   */
+  boolean forgetThrough(long index);
+
   /** Passes leadership to a sibling, if this node leads. */
   void stepDown();
 

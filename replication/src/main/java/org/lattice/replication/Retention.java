@@ -77,6 +77,12 @@ final class Retention {
     guestNanos = scope.nanos();
   }
 
+  /** Whoever else has a copy has this entry. */
+  long firstNeeded() {
+    long everywhere = scope.peers().isEmpty() ? log.last() : member.everywhereIndex();
+    return expectsGuest ? Math.min(everywhere, guestIndex) : everywhere;
+  }
+
   /** Entries before this one need not be kept for anyone else. */
   long firstWanted() {
     long first = firstFor(member.everywhereIndex(), member.expectsEveryone());

@@ -110,6 +110,10 @@ final class Running implements Member.Owner, Donor.Owner {
     applier.settle(index);
   }
 
+  boolean forgetThrough(long index) {
+    return applier.forgetThrough(index);
+  }
+
   void barrier(Runnable task) {
     int before = forks;
     member.barrier(

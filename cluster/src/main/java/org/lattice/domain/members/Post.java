@@ -288,6 +288,11 @@ public final class Post implements ReplicatedLog {
   }
 
   @Override
+  public boolean forgetThrough(long index) {
+    return replica.forgetThrough(index);
+  }
+
+  @Override
   public void fork(Fork fork) {
     replica.fork(fork);
   }

@@ -29,6 +29,9 @@ final class ManualCompaction {
     cancel();
     CompactRangeOptions options = new CompactRangeOptions();
     options.setCanceled(false).setExclusiveManualCompaction(false).setAllowWriteStall(true);
+    // A table of the last level can hold a row together with its deletion.
+    options.setBottommostLevelCompaction(
+        CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
     running = options;
     var _ = due.thenRun(() -> TURNS.execute(() -> takeTurn(work, options)));
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.platform.Disk;
 import org.lattice.platform.StorageException;
@@ -91,6 +92,15 @@ final class RocksFiles implements StoreFiles {
     return new Checkpoint(
         target,
         new FileDisk(target).list().stream().map(n -> describe(target.resolve(n), n)).toList());
+  }
+
+  @Override
+  public List<String> oldData() {
+    Stream<Path> images =
+        own.list().stream().filter(name -> name.startsWith(IMAGE)).map(folder::resolve);
+    return Stream.concat(images, ShardFolders.oldDataBeside(folder).stream())
+        .map(Path::toString)
+        .toList();
   }
 
   void closed() {

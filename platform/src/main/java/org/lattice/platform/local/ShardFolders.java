@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class ShardFolders {
   public static final String NAME = "shards";
 
+  /** How the name of a folder begins into which a command has moved a whole node's data. */
+  public static final String SET_ASIDE = "set-aside-";
+
   private static final Logger LOG = LoggerFactory.getLogger(ShardFolders.class);
   private static final String LEFT_BEHIND = "left-behind";
   private static final Pattern ASIDE = Pattern.compile("shard-([0-9]{1,5})-.*");
@@ -84,6 +87,22 @@ public final class ShardFolders {
       }
     }
     return copies;
+  }
+
+  /** All that has been set aside on the node that has this store. */
+  static List<Path> oldDataBeside(Path store) {
+    Path own = store.toAbsolutePath().resolveSibling("");
+    Path root =
+        own.resolveSibling("").endsWith(NAME) ? own.resolveSibling("").resolveSibling("") : own;
+    try {
+      return Stream.concat(
+              MoreFiles.listFiles(root).stream()
+                  .filter(file -> file.getFileName().toString().startsWith(SET_ASIDE)),
+              new ShardFolders(root).leftBehind().stream().map(Copy::folder))
+          .toList();
+    } catch (IOException e) {
+      throw FileDisk.failure("list", root, e);
+    }
   }
 
   /** Empties a closed shard's folder without deleting anything. */

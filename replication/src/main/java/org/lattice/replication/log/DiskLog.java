@@ -49,6 +49,15 @@ public final class DiskLog {
   /** Old records may lie beyond the end of a recovered segment, so it is never extended. */
   private boolean tailSealed = true;
 
+  /** The last entry when the log last moved on to clean files, or -1. */
+  private long cleanAfter = -1;
+
+  /** Where those begin. A file that was used before then is never used again. */
+  private long cleanAddress;
+
+  private boolean cleaning;
+  private int deletions;
+
   /**
    * Blocks, to recover the log that continues a store.
    *
@@ -243,11 +252,50 @@ public final class DiskLog {
     }
     while (segments.firstKey() < keptAddress) {
       Segment freed = requireNonNull(segments.pollFirstEntry()).getValue();
-      if (spares.size() < MAX_SPARE_FILES && freed.end >= segmentBytes) {
+      if (spares.size() < MAX_SPARE_FILES
+          && freed.end >= segmentBytes
+          && freed.startAddress >= cleanAddress) {
         spares.addLast(freed.source);
       } else {
-        scope.inBackground(() -> files.delete(freed.source), () -> {});
+        delete(freed.source);
       }
     }
+  }
+
+  /**
+   * The first entry from which on no file has held one up to an index. That is past the end until
+   * such a file has been begun, which this brings about. A used file keeps old records behind its
+   * new ones, so the spares go too.
+   */
+  public long firstInCleanFileAfter(long index) {
+    if (cleanAfter < index && !cleaning) {
+      cleaning = true;
+      int number = nextFileNumber++;
+      List<SegmentFile> created = new ArrayList<>();
+      scope.inBackground(
+          () -> created.add(files.preallocate(number, segmentBytes)),
+          () -> {
+            cleaning = false;
+            spares.forEach(this::delete);
+            spares.clear();
+            spares.addAll(created);
+            tailSealed = true;
+            cleanAfter = last();
+            cleanAddress = tail.endAddress();
+          });
+    }
+    return cleanAfter < index || tail.endAddress() == cleanAddress
+        ? Long.MAX_VALUE
+        : entries.firstAtOrAfter(cleanAddress);
+  }
+
+  /** Whether a file that has been given up may still be there. */
+  public boolean isDeleting() {
+    return deletions > 0;
+  }
+
+  private void delete(SegmentFile file) {
+    deletions++;
+    scope.inBackground(() -> files.delete(file), () -> deletions--);
   }
 }
