@@ -56,6 +56,9 @@ groups:
           time() - max by (job) (lattice_backup_timestamp_seconds) > 26 * 3600
           unless max by (job) (lattice_upgrading) > 0
         for: 1h
+      - alert: LatticeScrubUnfinished
+        expr: max by (job) (lattice_unfinished_scrubs) > 0
+        for: 26h
       - alert: LatticeCertificateExpiring
         expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400
       # Compaction may need the size of the store again.

@@ -9,10 +9,13 @@ import org.lattice.cli.operate.AccountsCommand;
 import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.DiscoverCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
+import org.lattice.cli.operate.EraseCommand;
+import org.lattice.cli.operate.ErasuresCommand;
 import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FindTextCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
 import org.lattice.cli.operate.FoundCommand;
+import org.lattice.cli.operate.HoldsCommand;
 import org.lattice.cli.operate.MayStopCommand;
 import org.lattice.cli.operate.NodesCommand;
 import org.lattice.cli.operate.OperatorsCommand;
@@ -20,6 +23,8 @@ import org.lattice.cli.operate.ProceedWithoutCommand;
 import org.lattice.cli.operate.ReplaceNodeCommand;
 import org.lattice.cli.operate.RestoreCommand;
 import org.lattice.cli.operate.ResumeCommand;
+import org.lattice.cli.operate.RetentionCommand;
+import org.lattice.cli.operate.ScrubCommand;
 import org.lattice.cli.operate.SplitCommand;
 import org.lattice.cli.operate.StatusCommand;
 import org.lattice.cli.trust.DirectoryCommand;
@@ -67,6 +72,11 @@ import picocli.CommandLine.ScopeType;
       ExportCommand.class,
       FindTextCommand.class,
       DiscoverCommand.class,
+      HoldsCommand.class,
+      RetentionCommand.class,
+      EraseCommand.class,
+      ErasuresCommand.class,
+      ScrubCommand.class,
       BenchCommand.class,
       ReplayCommand.class,
       PeersCommand.class,

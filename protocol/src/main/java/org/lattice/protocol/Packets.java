@@ -22,6 +22,8 @@ public final class Packets {
         (long) packet.getRefusalsCount()
             + packet.getReceiptsCount()
             + packet.getWantsCount()
+            + packet.getHostWordsCount()
+            + packet.getMemberWordsCount()
             + packet.getSegmentsCount()
             + packet.getPacksCount()
             + packet.getBundlesSentCount()

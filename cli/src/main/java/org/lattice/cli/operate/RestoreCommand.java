@@ -83,6 +83,9 @@ public final class RestoreCommand extends DomainCommand {
         .println(
             "Later removals, passwords and disablings stay in force if a node's old data shows them."
                 + " Otherwise repeat any later changes.");
+    out()
+        .println(
+            "So do later holds and erasures. Without old data, place those holds again, and see lattice erasures. Set any retention again.");
     if (!keepTokens) {
       out().println("Users must sign in again, and programs need new tokens.");
     }

@@ -16,6 +16,7 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.placing.Membership;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.RecordsProto.ScrubRow;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -81,6 +82,14 @@ public final class Operator {
     Services services = domain.services();
     byte[] row = services == null ? null : services.ledger().store().get(Keys.BACKED_UP.of());
     return row == null ? 0 : Longs.fromByteArray(row);
+  }
+
+  /** As far as this node's copy of the root knows. */
+  public long unfinishedScrubs() {
+    Services services = domain.services();
+    ScrubRow scrubs =
+        services == null ? ScrubRow.getDefaultInstance() : services.ledger().erasures().scrubs();
+    return scrubs.getBegun() - scrubs.getFinished();
   }
 
   /**

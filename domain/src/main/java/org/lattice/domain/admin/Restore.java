@@ -25,8 +25,9 @@ public final class Restore {
       batch.delete(Keys.MUSTERED.of());
     }
     // Cursors may be ahead of conversations that had not been flushed, so everything is listed
-    // anew. The other tables are of an earlier restore.
-    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING)) {
+    // anew. The next two are of an earlier restore. A period of retention may have been lifted
+    // since, and conversations may have changed.
+    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING, Keys.RETENTION)) {
       store.scan(
           table.of(),
           Keys.end(table.of()),

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.IntFunction;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
@@ -63,6 +64,9 @@ final class Stubs {
       return;
     }
     ConversationRow row = Changes.parse(stored);
+    if (row.getErasure() == ErasureStage.DROPPED) {
+      return;
+    }
     // A checkpoint names its history, and so can do no harm.
     if (key[0] == Changes.CHECKPOINT
         || (Changes.isStub(row)

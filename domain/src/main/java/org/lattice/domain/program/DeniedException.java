@@ -8,6 +8,9 @@ public final class DeniedException extends RuntimeException {
   public static final String KEY_REUSED = "key_reused";
   public static final String OVER_QUOTA = "over_quota";
 
+  /** The conversation is no longer at the version that the call was meant for. */
+  public static final String CHANGED = "changed";
+
   /** The version is from before the caller was added. */
   public static final String HISTORY_HIDDEN = "history_hidden";
 

@@ -312,6 +312,10 @@ public final class Write {
         conversation,
         (services, document) -> {
           ConversationCopy copy = services.ledger().conversation(conversation);
+          if (copy.isErased()) {
+            return failedFuture(
+                cause); // No try can be applied, and a digest could give its text away.
+          }
           if (!Absence.isReason(cause) && services.copies().mayHaveLost(copy)) {
             throw Submission.unanswered(); // What has yet to come back may hold the first try.
           }

@@ -45,7 +45,7 @@ final class Replayed implements Store {
     log.accept(
         (entry, index) -> {
           Round round = Stored.parse(Round.parser(), entry.toByteArray());
-          apply(ledger, index, round, Command::hasRows);
+          apply(ledger, index, round, command -> command.hasRows() || isClosing(command));
           round.getCommandsList().stream()
               .filter(command -> Names.isHostedBy(command.getConversation(), domain))
               .filter(RoleSearch::mayChangeParticipants)
@@ -66,6 +66,11 @@ final class Replayed implements Store {
       ledger.cache().flushOldest();
     }
     return changed.size() == count;
+  }
+
+  /** Whether one with a condition took effect depends on edits that are not replayed. */
+  private static boolean isClosing(Command command) {
+    return command.getErasure().hasClose() && !command.getErasure().getClose().getIfUnchanged();
   }
 
   private static void apply(Ledger ledger, long index, Round round, Predicate<Command> which) {

@@ -59,6 +59,11 @@ final class Verdicts {
           block(found.getBlock(), proven, place, change);
         }
       }
+      case RECORD -> {
+        if (change.read(found.getRecord().getKey().toByteArray()) == null) {
+          change.write(found.getRecord());
+        }
+      }
       case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
     }
   }

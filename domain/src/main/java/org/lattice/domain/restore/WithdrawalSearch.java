@@ -19,10 +19,12 @@ import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
@@ -80,6 +82,7 @@ final class WithdrawalSearch {
             old.epoch() != epoch && Epochs.lineage(restored).contains(old.epoch()),
             id -> both.contains(ShardKey.of(id, domain)),
             one -> found.addWithdrawalsBuilder().setParticipant(one));
+        findRecords(old, id -> both.contains(ShardKey.of(id, domain)), found);
       }
       if (shard == ShardMap.ROOT && old.shard() == ShardMap.ROOT) {
         findBlocks(old, found);
@@ -92,6 +95,31 @@ final class WithdrawalSearch {
       all.add(inCopiedAccounts(old));
     }
     return all;
+  }
+
+  /** Holds go first. One that was lifted since the backup stays, which loses nothing. */
+  private void findRecords(OldShard old, Predicate<String> own, Findings.Builder found) {
+    LegalHolds.all(old.store())
+        .forEach(
+            (subject, hold) ->
+                found
+                    .addWithdrawalsBuilder()
+                    .setRecord(Stored.put(Keys.LEGAL_HOLD.of(subject), hold.toByteString())));
+    old.store()
+        .scan(
+            Keys.ERASURE.of(),
+            Keys.end(Keys.ERASURE.of()),
+            (key, row) -> {
+              String id = Keys.name(key, 1);
+              if (own.test(id) && restored.get(key) == null) {
+                ByteString erasure =
+                    Stored.parse(ErasureRow.parser(), row).getErasure().toByteString();
+                found
+                    .addWithdrawalsBuilder()
+                    .setRecord(Stored.put(Keys.ERASURE_FOUND.of(id), erasure));
+              }
+              return true;
+            });
   }
 
   /** They are the root's as far as the shard had copied them, but it has dated them by itself. */

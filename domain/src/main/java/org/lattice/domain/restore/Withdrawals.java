@@ -176,7 +176,8 @@ public final class Withdrawals {
     if (!services.equals(settled)
         && left.isEmpty()
         && !Restores.areWithdrawing(services.ledger())
-        && !EndedRoles.areDue(services.ledger())) {
+        && !EndedRoles.areDue(services.ledger())
+        && !services.ledger().erasures().areBeingRepeated()) {
       settled = services;
     }
     return services.equals(settled);
@@ -278,7 +279,10 @@ public final class Withdrawals {
       }
       count++;
       bytes += one.getSerializedSize();
-      Verdicts.add(one, proven, ledger.appliedIndex(), change);
+      // A conversation that has left since the restore is erased on its peers' word.
+      if (!one.hasRecord() || ledger.holdsRow(one.getRecord().getKey().toByteArray())) {
+        Verdicts.add(one, proven, ledger.appliedIndex(), change);
+      }
     }
     if (count == rest.size() && found.getWhole()) {
       Coverage both = Coverages.union(covered, found.getCoverage());

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.current.Copies;
+import org.lattice.domain.erasure.ErasureParts;
+import org.lattice.domain.erasure.ShardErasures;
 import org.lattice.domain.files.FileParts;
 import org.lattice.domain.files.ShardFiles;
 import org.lattice.domain.gateway.Balance;
@@ -81,6 +83,7 @@ public final class Services {
   private final Contacts contacts;
   private final ShardFiles files;
   private final Muster muster;
+  private final ShardErasures erasures;
   private final List<Feature> features;
 
   /** {@code statusChanged} must call {@link #changed}. */
@@ -149,6 +152,11 @@ public final class Services {
             leadership::send,
             gathering,
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
+    erasures =
+        new ShardErasures(
+            new ErasureParts(scope, ledger, leadership, shardCalls, environment, places::scrub),
+            calls,
+            gathering);
     News news = new News(scope, background, ledger, () -> environment.log().status().era());
     sessions = new Sessions(settings, parts, doors, sharedAccounts, views, news);
     scope.execute(ledger.keyClock()::keepSaving);
@@ -161,6 +169,7 @@ public final class Services {
             mapLog,
             names,
             files,
+            erasures,
             agreement,
             upgrade,
             splitter,
@@ -258,6 +267,10 @@ public final class Services {
 
   public ShardFiles files() {
     return files;
+  }
+
+  public ShardErasures erasures() {
+    return erasures;
   }
 
   public Contacts contacts() {

@@ -298,7 +298,16 @@ final class Session {
   }
 
   void sendClosed(String conversation, long viewer, Closed.Cause cause) {
-    Closed.Builder end = Closed.newBuilder().setConversation(conversation).setCause(cause);
+    sendClosed(conversation, viewer, Closed.newBuilder().setCause(cause));
+  }
+
+  void sendErased(String conversation, long viewer) {
+    sendClosed(
+        conversation, viewer, Closed.newBuilder().setCause(Closed.Cause.REMOVED).setErased(true));
+  }
+
+  private void sendClosed(String conversation, long viewer, Closed.Builder end) {
+    end.setConversation(conversation);
     send(
         new ToGateway.Told(
             number, conversation, viewer, ServerMessage.newBuilder().setClosed(end).build()));

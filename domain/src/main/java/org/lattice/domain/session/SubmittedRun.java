@@ -20,6 +20,7 @@ import org.lattice.domain.current.HostQuestion;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -191,6 +192,12 @@ final class SubmittedRun {
       close();
       return;
     }
+    if (copy.isErased()) {
+      // That is final, so the answer needs no log, in which the text would be stored again.
+      sendRefused(Erasures.refusal(copy, pending.firstEntry().getValue()));
+      close();
+      return;
+    }
     if (asStranger != null
         && (wasInvited() || Access.mayBeLost(parts.ledger(), copy, writer.author()))) {
       String full = view.holders().refusal(writer.author());
@@ -265,7 +272,8 @@ final class SubmittedRun {
       return;
     }
     long idle = parts.loop().nanos() - progressNanos;
-    if (pending.firstKey() > known + 1
+    if (!copy.isErased()
+        && pending.firstKey() > known + 1
         && idle > ORPHAN_NANOS
         && (asStranger != null || (view.document() != null && copy.unchecked() == 0))
         && parts.ledger().refusals().covering(copy, pending.firstEntry().getValue()) == null) {
@@ -587,18 +595,22 @@ final class SubmittedRun {
     pending.tailMap(sent, false).values().forEach(delta -> send(delta, document));
     if (pending.isEmpty() || pending.firstKey() > refusedThrough) {
       refusedThrough = 0;
-      Refused.Builder refused =
-          Refused.newBuilder()
-              .setConversation(copy.id())
-              .setWriter(writer.id())
-              .setNumber(refusal.getNumber())
-              .setCode(refusal.getCode())
-              .setReason(refusal.getReason());
-      session.send(ServerMessage.newBuilder().setRefused(refused));
+      sendRefused(refusal);
     }
     if (pending.isEmpty()) {
       close();
     }
+  }
+
+  private void sendRefused(Refusal refusal) {
+    Refused.Builder refused =
+        Refused.newBuilder()
+            .setConversation(copy.id())
+            .setWriter(writer.id())
+            .setNumber(refusal.getNumber())
+            .setCode(refusal.getCode())
+            .setReason(refusal.getReason());
+    session.send(ServerMessage.newBuilder().setRefused(refused));
   }
 
   private Stage stage(String name) {

@@ -272,6 +272,21 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     stage.end(copy.version());
   }
 
+  /** Whether the account may be told that the conversation is erased. */
+  boolean isErasedFor(String address) {
+    return copy.isErased() && ledger.access().tookPart(copy, address);
+  }
+
+  /** A stranger is told no more than before. */
+  void erased() {
+    for (Viewer viewer : List.copyOf(viewers)) {
+      if (viewer.asStranger == null) {
+        viewer.close(Closed.Cause.REMOVED);
+      }
+    }
+    submissions.sendAgain();
+  }
+
   void stopChanged() {
     failure = null;
     admission.historyCut();

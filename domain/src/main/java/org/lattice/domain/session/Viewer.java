@@ -148,7 +148,11 @@ final class Viewer implements Room.Guest {
   }
 
   void close(Closed.Cause cause) {
-    session.sendClosed(open.getConversation(), number, cause);
+    if (view.isErasedFor(session.address())) {
+      session.sendErased(open.getConversation(), number);
+    } else {
+      session.sendClosed(open.getConversation(), number, cause);
+    }
     leave();
   }
 

@@ -108,6 +108,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   }
 
   @Override
+  public void erased(ConversationCopy copy) {
+    tell(copy.id(), View::erased);
+  }
+
+  @Override
   public void stopChanged(ConversationCopy copy) {
     tell(copy.id(), View::stopChanged);
   }

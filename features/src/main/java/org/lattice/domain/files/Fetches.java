@@ -279,10 +279,11 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     }
   }
 
-  /** A host gives nothing to a domain that has no participant. */
+  /** A host gives nothing to a domain that has no participant, unless an erasure took them. */
   private boolean isWorthAsking(FileId id, DueRow due) {
     ConversationCopy copy = ledger.cache().glance(id.conversation());
-    return (copy.hosted() || !copy.locals().isEmpty()) && !rests.isResting(id, holders(id, due));
+    return (copy.hosted() || !copy.locals().isEmpty() || copy.isErased())
+        && !rests.isResting(id, holders(id, due));
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.lattice.domain.files;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
 import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
@@ -172,6 +174,11 @@ final class FileStore implements Leadership.Listener {
    * at a time, so that however many files arrive, a round of keystrokes carries little of them.
    */
   CompletableFuture<Boolean> write(String conversation, List<Row> rows, List<Row> expected) {
+    if (ledger.holds(conversation)
+        && ledger.conversation(conversation).isDropped()
+        && rows.stream().anyMatch(Row::hasValue)) {
+      return failedFuture(new UnavailableException("the conversation has been erased"));
+    }
     Command command =
         Stored.write(rows).toBuilder()
             .setConversation(conversation)

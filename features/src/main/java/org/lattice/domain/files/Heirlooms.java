@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,12 +19,14 @@ import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileChunk;
 import org.lattice.domain.proto.FilesProto.FileQuestion;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.domain.proto.FilesProto.Inheritance;
 import org.lattice.platform.LruMap;
 import org.lattice.protocol.proto.FederationProto.FileAnswer;
 
@@ -33,6 +37,9 @@ final class Heirlooms {
 
   private static final Method<FileQuestion, FileChunk> CHUNK =
       new Method<>(Kind.FILE_CHUNK, FileQuestion.parser(), FileChunk.parser());
+
+  private static final Method<FileQuestion, Inheritance> INHERITANCE =
+      new Method<>(Kind.INHERITANCE, FileQuestion.parser(), Inheritance.parser());
 
   private final FileParts parts;
   private final FileStore files;
@@ -56,6 +63,56 @@ final class Heirlooms {
 
   void serve(BooleanSupplier serving) {
     parts.gathering().serve(CHUNK, serving, this::stored);
+    parts.gathering().serve(INHERITANCE, serving, this::inherited);
+  }
+
+  CompletableFuture<Inheritance> inheritance(String successor, String reader) {
+    var question = FileQuestion.newBuilder().setConversation(successor).setReader(reader).build();
+    return parts.ledger().holds(successor)
+        ? inherited(question)
+        : parts.gathering().askHolder(successor, INHERITANCE, question);
+  }
+
+  private CompletableFuture<Inheritance> inherited(FileQuestion question) {
+    String id = question.getConversation();
+    return parts
+        .calls()
+        .read(() -> parts.ledger().conversation(id))
+        .thenCompose(
+            copy -> {
+              boolean known = parts.ledger().access().lists(copy, question.getReader());
+              var answer = Inheritance.newBuilder().setSource(known ? source(copy) : "");
+              return known
+                  ? lacksFiles(id, "").thenApply(lacks -> answer.setLacksFiles(lacks).build())
+                  : completedFuture(answer.build());
+            });
+  }
+
+  /** After that digest. One that nobody has is not waited for. */
+  private CompletableFuture<Boolean> lacksFiles(String conversation, String after) {
+    byte[] prefix = Keys.FILE_DUE.of(conversation);
+    List<String> next = new ArrayList<>(1);
+    parts
+        .ledger()
+        .store()
+        .scanSizes(
+            Keys.next(Keys.FILE_DUE.of(conversation, after)),
+            Keys.end(prefix),
+            (key, _) -> !next.add(Keys.name(key, prefix.length)));
+    if (next.isEmpty()) {
+      return completedFuture(false);
+    }
+    return leader
+        .apply(
+            FileQuestion.newBuilder()
+                .setConversation(conversation)
+                .setDigest(next.getFirst())
+                .build())
+        .thenCompose(
+            state ->
+                state.getLost()
+                    ? lacksFiles(conversation, next.getFirst())
+                    : completedFuture(true));
   }
 
   /**
@@ -153,7 +210,9 @@ final class Heirlooms {
 
   private CompletableFuture<Boolean> mayRead(FileId id, FileQuestion question) {
     String reader = question.getReader();
-    if (reader.isEmpty() || !OriginClaims.hold(parts.ledger(), question)) {
+    if (reader.isEmpty()
+        || parts.ledger().conversation(id.conversation()).isErased()
+        || !OriginClaims.hold(parts.ledger(), question)) {
       return completedFuture(reader.isEmpty());
     }
     return past.limits(id.conversation(), reader)

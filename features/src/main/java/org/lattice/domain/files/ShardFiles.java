@@ -32,6 +32,7 @@ import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileQuestion;
 import org.lattice.domain.proto.FilesProto.FileRow;
+import org.lattice.domain.proto.FilesProto.Inheritance;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.rewind.Rewinds;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -120,6 +121,11 @@ public final class ShardFiles implements Feature {
                         new FileId(terms.conversation(), kept.digest()),
                         terms.name())
                     .thenApply(_ -> kept));
+  }
+
+  /** What a successor of this domain's continues, and whether it has that one's files yet. */
+  public CompletableFuture<Inheritance> inheritance(String successor, String reader) {
+    return heirlooms.inheritance(successor, reader);
   }
 
   public PastFiles past() {

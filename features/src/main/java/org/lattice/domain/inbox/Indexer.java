@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,9 @@ final class Indexer {
   private long fewWaitUntilNanos;
   private long retryNanos = SECOND;
 
+  /** They wait for a scrub that has yet to begin. */
+  private final List<Runnable> awaitingScrub = new ArrayList<>();
+
   private interface Job<T> {
     T run() throws IOException;
   }
@@ -109,6 +113,31 @@ final class Indexer {
     return ready;
   }
 
+  /** Runs a task once the files have nothing of what the store no longer has. */
+  void scrub(Runnable done) {
+    awaitingScrub.add(done);
+    alarm.within(0);
+  }
+
+  private void scrub(PlaceIndex index, byte[] from, List<Runnable> served) {
+    run(
+        () -> Optional.ofNullable(index.reconcile(store, from)),
+        rest -> {
+          if (rest.isPresent()) {
+            scrub(index, rest.get(), served);
+            return;
+          }
+          run(
+              index.lucene()::scrub,
+              _ -> {
+                mayHaveTextless = true;
+                alarm.after(0);
+                awaitingScrub.removeAll(served);
+                served.forEach(Runnable::run);
+              });
+        });
+  }
+
   void readingFailed(PlaceIndex index, RuntimeException failure) {
     if (index.equals(ready) && !(failure instanceof StorageException)) {
       erase(failure);
@@ -129,6 +158,8 @@ final class Indexer {
       alarm.after(Math.min(GAP_NANOS, openNanos - loop.nanos()));
     } else if (index == null && !working) {
       run(this::openFiles, files -> reconcile(files, Keys.CONVERSATION.of()));
+    } else if (index != null && !working && !awaitingScrub.isEmpty()) {
+      scrub(index, Keys.CONVERSATION.of(), List.copyOf(awaitingScrub));
     } else if (index != null && !working) {
       catchUp(index);
     }

@@ -67,6 +67,11 @@ public final class Places {
     indexer.close();
   }
 
+  /** Runs a task once the index's files have nothing of what the store no longer has. */
+  public void scrub(Runnable done) {
+    indexer.scrub(done);
+  }
+
   /** How many places a batch may hold beyond those that are sought. */
   long mostSpare(String address) {
     if (indexer.ready() != null) {

@@ -34,6 +34,7 @@ public final class OpenIndex {
   public OpenIndex(Directory files, Sort order) throws IOException {
     TieredMergePolicy merges =
         new TieredMergePolicy().setMaxMergedSegmentMB(MOST_SEGMENT_MEGABYTES).setFloorSegmentMB(1);
+    merges.setForceMergeDeletesPctAllowed(0);
     merges.setNoCFSRatio(1); // One open file for each segment.
     writer =
         new IndexWriter(
@@ -79,6 +80,12 @@ public final class OpenIndex {
     long number = writer.commit();
     publish();
     return number;
+  }
+
+  /** Commits, and leaves no file with anything of a deleted entry. Returns the commit's number. */
+  public long scrub() throws IOException {
+    writer.forceMergeDeletes();
+    return commit();
   }
 
   /** Readings that have begun may go on. */

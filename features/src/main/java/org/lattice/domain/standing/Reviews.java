@@ -84,6 +84,10 @@ final class Reviews implements Standings.Table {
       return false;
     }
     ConversationCopy copy = ledger.conversation(conversation(keys.getFirst()));
+    if (copy.isErased()) {
+      leader.accept(Stored.write(keys.stream().map(Stored::delete).toList()));
+      return skip();
+    }
     if (awaitsRest(copy, keys)) {
       return skip();
     }

@@ -163,7 +163,7 @@ public final class Fetcher {
         isOfHost(segment.conversation())
             ? term.ledger().conversation(segment.conversation())
             : null;
-    if (copy == null || copy.forked()) {
+    if (copy == null || takesNothing(copy)) {
       return;
     }
     Fetch fetch = fetches.isEmpty() ? null : fetches.get(copy.id());
@@ -222,7 +222,7 @@ public final class Fetcher {
         fetch.listed = true;
         ask.accept(fetch);
       }
-    } else if (!coming && head.getVersion() > copy.version()) {
+    } else if (!coming && head.getVersion() > copy.version() && !copy.isErased()) {
       Fetch proposed = new Fetch(copy.id(), 0, term.loop().nanos());
       proposed.target = head.getVersion();
       proposed.listed = true;
@@ -233,6 +233,11 @@ public final class Fetcher {
 
   /** Has the peer's head compared with ours, and what is missing sent. Null if that cannot be. */
   @Nullable Fetch check(ConversationCopy copy, boolean urgent) {
+    if (copy.isErased()) {
+      Fetch settled = new Fetch(copy.id(), 0, term.loop().nanos());
+      settled.state = State.DONE;
+      return settled;
+    }
     Fetch fetch = fetchOf(copy);
     if (fetch != null) {
       fetch.check = true;
@@ -244,6 +249,11 @@ public final class Fetcher {
 
   /** As {@link #check}, and tells the owner the head, from a want that is sent after this call. */
   void inquire(ConversationCopy copy) {
+    if (copy.isErased()) {
+      term.loop()
+          .execute(() -> owner.reached(Head.newBuilder().setConversation(copy.id()).build()));
+      return;
+    }
     Fetch fetch = fetchOf(copy);
     if (fetch != null) {
       fetch.inquiry = true;
@@ -302,8 +312,8 @@ public final class Fetcher {
   @Nullable Fetch dropped(ConversationCopy copy, @Nullable String problem, boolean again) {
     appender.forget(copy);
     landing.remove(copy.id());
-    Fetch fetch = copy.forked() ? fetches.get(copy.id()) : fetchOf(copy);
-    if (fetch != null && copy.forked()) {
+    Fetch fetch = takesNothing(copy) ? fetches.get(copy.id()) : fetchOf(copy);
+    if (fetch != null && takesNothing(copy)) {
       end(fetch);
     } else if (fetch != null) {
       fetch.check |= !copy.hosted();
@@ -441,7 +451,7 @@ public final class Fetcher {
 
   private @Nullable Fetch fetchOf(ConversationCopy copy) {
     Fetch fetch = fetches.get(copy.id());
-    if (fetch != null || copy.forked()) {
+    if (fetch != null || takesNothing(copy)) {
       return fetch;
     }
     if (fetches.size() >= MOST_FETCHES) {
@@ -485,6 +495,10 @@ public final class Fetcher {
     signerWait.remove(fetch);
     dropBeyond(fetch, -1);
     fetches.remove(fetch.conversation);
+  }
+
+  private static boolean takesNothing(ConversationCopy copy) {
+    return copy.forked() || copy.isErased();
   }
 
   private boolean belongs(String conversation) {

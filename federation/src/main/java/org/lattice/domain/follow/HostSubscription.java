@@ -402,7 +402,7 @@ public final class HostSubscription {
   }
 
   private void answered(Answer answer) {
-    hostRecovering = answer.getRecovering();
+    hostRecovering = answer.getRecovering() && !answer.getErased();
     String conversation = answer.getHead().getConversation();
     if (!isAllListed() && answer.getWant() > lastStaleWant && fetcher.isFetching(conversation)) {
       compared.add(conversation);

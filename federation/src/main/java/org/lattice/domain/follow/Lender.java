@@ -64,7 +64,7 @@ public final class Lender {
   }
 
   private static boolean isLendable(ConversationCopy copy) {
-    return copy.stop() == null && !copy.isBorrowed();
+    return copy.stop() == null && !copy.isBorrowed() && !copy.isErased();
   }
 
   /** One connection's requests. */

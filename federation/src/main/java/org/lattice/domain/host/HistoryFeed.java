@@ -521,11 +521,16 @@ final class HistoryFeed {
     if (readable > 0 && want.getWantsHash()) {
       head.setHash(ledger.histories().hashAt(copy, readable));
     }
-    boolean recovering = ledger.isRecovering();
-    if (readable == 0 && !recovering) {
+    boolean erased = copy.isErased() && copy.members().domains().contains(link.peer());
+    boolean recovering = ledger.isRecovering() || (erased && link.level() > Levels.FIRST);
+    if (readable == 0 && !recovering && !erased) {
       link.blame("asked for history that it may not read");
     }
-    return Answer.newBuilder().setWant(want.getId()).setHead(head).setRecovering(recovering);
+    return Answer.newBuilder()
+        .setWant(want.getId())
+        .setHead(head)
+        .setRecovering(recovering)
+        .setErased(erased);
   }
 
   private void named(Unsent entry) {

@@ -13,6 +13,7 @@ import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
@@ -20,6 +21,7 @@ import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.protocol.Leaves;
@@ -67,6 +69,9 @@ public final class Reception implements Ledger.Listener {
 
   /** A delta from one of this domain's users, whom their node has authenticated. */
   public void submit(ConversationCopy copy, Delta delta) {
+    if (copy.isErased()) {
+      return; // Its node refuses it.
+    }
     if (term.ledger().refusals().covering(copy, delta) != null) {
       intake.keep(copy, delta);
     } else if (delta.creates()) {
@@ -113,6 +118,16 @@ public final class Reception implements Ledger.Listener {
       Refusal refusal = term.ledger().refusals().covering(copy, delta);
       if (refusal != null) {
         send(refusal);
+        continue;
+      }
+      if (copy.isErased()) {
+        // Its text may be the erased one, and must not reach the log again.
+        term.rounds()
+            .add(
+                Command.newBuilder()
+                    .setConversation(id)
+                    .setRefusal(Erasures.refusal(copy, delta))
+                    .build());
         continue;
       }
       boolean backlog =

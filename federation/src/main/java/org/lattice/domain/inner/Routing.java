@@ -72,6 +72,9 @@ final class Routing {
     for (var piece : packet.getFilePiecesList()) {
       byId(piece.getConversation(), rest, part -> part.addFilePieces(piece));
     }
+    for (var word : packet.getMemberWordsList()) {
+      byId(word.getConversation(), rest, part -> part.addMemberWords(word));
+    }
     signers(packet, rest);
     if (packet.hasSubmission()) {
       submit(packet.getSubmission());

@@ -32,6 +32,10 @@ final class Hosting {
   /** Takes the packets that ask for files, or bring them. */
   BiConsumer<PeerChannel, Packet> files = (_, _) -> {};
 
+  // These take the packets that may concern an erasure, as a host and as a member.
+  BiConsumer<PeerChannel, Packet> memberWords = (_, _) -> {};
+  BiConsumer<PeerChannel, Packet> hostWords = (_, _) -> {};
+
   /** {@code recovered} says whether a recovery lets it take edits. */
   Hosting(LeaderParts parts, PeerChannels links, BooleanSupplier recovered) {
     this.parts = parts;
@@ -97,6 +101,9 @@ final class Hosting {
     if (packet.getFileRequestsCount() + packet.getFileAnswersCount() + packet.getFilePiecesCount()
         > 0) {
       files.accept(link, packet);
+    }
+    if (packet.getMemberWordsCount() > 0) {
+      memberWords.accept(link, packet);
     }
     if (packet.getCursorsCount() > 0) {
       exchange.fromPeer(link, packet.getCursorsList());

@@ -181,6 +181,12 @@ public final class Leader implements Ledger.Listener {
     outside.hosting().files = receiver;
   }
 
+  public void passErasuresTo(
+      BiConsumer<PeerChannel, Packet> asHost, BiConsumer<PeerChannel, Packet> asMember) {
+    outside.hosting().memberWords = asHost;
+    outside.hosting().hostWords = asMember;
+  }
+
   public boolean isCostlyToReplace() {
     return outside.peerCount() >= MANY_PEERS;
   }

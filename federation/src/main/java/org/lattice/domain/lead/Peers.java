@@ -334,6 +334,9 @@ final class Peers implements Outside, Links.Handler {
       }
     }
     host.subscription().receive(packet);
+    if (packet.getHostWordsCount() + packet.getAnswersCount() > 0 || packet.hasReportAfter()) {
+      hosting.hostWords.accept(link, packet);
+    }
     if (packet.getRenewedHeadsCount() > 0) {
       host.heads().receive(packet.getRenewedHeadsList());
     }

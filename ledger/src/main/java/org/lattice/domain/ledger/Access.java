@@ -24,7 +24,8 @@ public final class Access {
    * outbox before the document has it, so a document that lags counts only for those still listed.
    */
   public boolean admits(ConversationCopy copy, Conversation document, String address) {
-    return document.role(address) != null
+    return !copy.isErased()
+        && document.role(address) != null
         && (document.version() >= copy.version || copy.locals.contains(address))
         && !isLeaving(copy, address)
         && !isBarred(copy, address);
@@ -58,6 +59,11 @@ public final class Access {
 
   /** Whether the account ever took part. Nothing that another is told may depend on the copy. */
   public boolean wasInvited(ConversationCopy copy, String address) {
+    return !copy.isErased() && tookPart(copy, address);
+  }
+
+  /** The same, but it stays true of an erased conversation. */
+  public boolean tookPart(ConversationCopy copy, String address) {
     return (copy.locals.contains(address) || invitations.wasInvited(address, copy.id()))
         && !isBarred(copy, address);
   }
@@ -88,7 +94,7 @@ public final class Access {
    * lost it.
    */
   public static boolean mayBeLost(Ledger ledger, ConversationCopy copy, String address) {
-    if (copy.version == 0 || !ledger.access().isBarred(copy, address)) {
+    if (copy.version == 0 || copy.isErased() || !ledger.access().isBarred(copy, address)) {
       return false;
     }
     long beganMillis = ledger.invitations().beganMillis();

@@ -27,6 +27,7 @@ final class Application {
   private final long roundMillis;
   private @Nullable Ordering ordering;
   private @Nullable Appending appending;
+  private @Nullable Erasing erasing;
   private int holds;
 
   Application(Ledger ledger, ConversationCopy copy, long index, Round round) {
@@ -42,6 +43,10 @@ final class Application {
   }
 
   void apply(Command command) {
+    if (copy.isErased() && !command.hasErasure() && !command.hasLeadersHead()) {
+      erasing().turnDown(command);
+      return;
+    }
     switch (command.getKindCase()) {
       case ORDER -> ordering().order(command.getOrder());
       case HOLD -> hold(command.getHold());
@@ -57,6 +62,10 @@ final class Application {
       case VERDICT -> appending().judge(command.getVerdict());
       case CHECKED -> appending().checked(command.getChecked());
       case LEADERS_HEAD -> compare(command.getLeadersHead());
+      case ERASURE -> {
+        closeSegment();
+        erasing().apply(command.getErasure());
+      }
       case ROWS, SPLIT, KIND_NOT_SET ->
           throw new IllegalStateException("unknown command at " + effects.index);
     }
@@ -67,6 +76,16 @@ final class Application {
     if (appending != null) {
       appending.finish();
     }
+    if (erasing != null) {
+      erasing.finish();
+    }
+  }
+
+  private Erasing erasing() {
+    if (erasing == null) {
+      erasing = new Erasing(effects);
+    }
+    return erasing;
   }
 
   private Ordering ordering() {

@@ -413,6 +413,19 @@ public final class ConversationCache {
     write(copy, batch);
   }
 
+  /** Takes an erased copy to version 0. Its stored history is left to the {@link Purge}. */
+  void drop(ConversationCopy copy) {
+    dirtyBytes -= copy.tailBytes;
+    histories.forget(copy);
+    copy.verifiedAfter = 0;
+    copy.storedDocumentVersion = 0;
+    copy.lastDocumentWeight = 0;
+    copy.document = null;
+    residents.release(copy);
+    weigh(copy);
+    write(copy, new Store.Batch());
+  }
+
   /** Makes the block that ends at a cut whole, once a log entry is applied in full. */
   void mend(ConversationCopy copy, long cut, List<Segment> blocks) {
     Store.Batch batch = new Store.Batch();

@@ -15,6 +15,7 @@ import org.lattice.domain.proto.LedgerProto.BeforeLoan;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.GoodJoin;
 import org.lattice.domain.proto.LedgerProto.Stop;
+import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 
@@ -75,6 +76,8 @@ public final class ConversationCopy {
   long exactFromVersion;
 
   long ownChangeVersion;
+
+  ErasureStage erasure = ErasureStage.UNERASED;
 
   // What the store has of it.
   int storedFormat = ROW_FORMAT;
@@ -247,6 +250,16 @@ public final class ConversationCopy {
     return stop != null && (stop.hasFork() || stop.getRootConflict());
   }
 
+  /** Whether its host has ended it. It then takes no history, and admits nobody. */
+  public boolean isErased() {
+    return erasure != ErasureStage.UNERASED;
+  }
+
+  /** Whether an erasure has taken its history too. */
+  public boolean isDropped() {
+    return erasure == ErasureStage.DROPPED;
+  }
+
   /** Whether its last versions came from another follower, and the host has not confirmed them. */
   public boolean isBorrowed() {
     return beforeLoan != null;
@@ -368,6 +381,7 @@ public final class ConversationCopy {
     freshIndex = row.getFreshIndex();
     retreatIndex = row.getRetreatIndex();
     endsAtCut = row.getEndsAtCut();
+    erasure = row.getErasure();
     beforeLoan = row.hasBeforeLoan() ? row.getBeforeLoan() : null;
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
@@ -395,6 +409,7 @@ public final class ConversationCopy {
             .setFreshIndex(freshIndex)
             .setRetreatIndex(retreatIndex)
             .setEndsAtCut(endsAtCut)
+            .setErasure(erasure)
             .setExactFromMs(exactFromMillis)
             .setExactFromVersion(exactFromVersion)
             .setMembers(members.bytes())

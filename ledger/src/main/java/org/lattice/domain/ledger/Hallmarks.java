@@ -81,6 +81,12 @@ public final class Hallmarks {
     return store.get(Keys.HALLMARK.of(UPGRADED)) != null;
   }
 
+  /** A MAC that only this domain can make, whichever backup it runs on. Null without a secret. */
+  @Nullable ByteString seal(String message) {
+    HashFunction function = mac();
+    return function == null ? null : digest(function, ByteString.copyFromUtf8(message));
+  }
+
   /** What to sign for these heads' leaves. */
   public MerkleTree tree(List<ByteString> heads) {
     HashFunction function = restored.getAsBoolean() ? mac() : null;

@@ -159,6 +159,19 @@ public final class Histories {
     forgetBlocks();
   }
 
+  /** Lets go of all that memory has of a history. */
+  void forget(ConversationCopy copy) {
+    blocks.forget(copy.id());
+    clearTail(copy);
+    copy.version = 0;
+    copy.hash = ByteString.EMPTY;
+    copy.packedVersion = 0;
+    copy.proposed.clear();
+    copy.lastHashes.clear();
+    copy.lastOwnDeltas.startAfter(0);
+    forgetBlocks();
+  }
+
   /** Replaces the stored block that ends at a cut, and as much of the tail as the blocks hold. */
   void replace(ConversationCopy copy, long cut, List<Segment> whole, Store.Batch batch) {
     blocks.dropAfter(copy, cut - 1, batch);

@@ -138,6 +138,22 @@ public enum Keys {
   HISTORY_CHOICE(0x92, Owner.CONVERSATION),
   /** No parts: when the last backup that a node sent whole was taken, in milliseconds. */
   BACKED_UP(0x93, Owner.ROOT),
+  /** Conversation: ErasureRow. It stays for good, so that nothing brings the conversation back. */
+  ERASURE(0x94, Owner.CONVERSATION),
+  /** Conversation whose erasure has work left for the leader: nothing. */
+  ERASURE_DUE(0x95, Owner.CONVERSATION),
+  /** Conversation that a restore found erased in old data, and has yet to close: its Erasure. */
+  ERASURE_FOUND(0x96, Owner.CONVERSATION),
+  /** An address of this domain, a conversation, or "" for everything: HoldRow. */
+  LEGAL_HOLD(0x97, Owner.ACCOUNTS),
+  /** A hosted conversation, or "" for all: after how many days without a change it is erased. */
+  RETENTION(0x98, Owner.ACCOUNTS),
+  /** No parts: ScrubRow. */
+  SCRUB(0x99, Owner.ACCOUNTS),
+  /** No parts: the number of the scrub that this shard's last drop needs. */
+  SCRUB_WANTED(0x9a, Owner.EACH),
+  /** No parts: a random number, which changes whenever a hold is placed. */
+  HOLDS_PLACED(0x9b, Owner.ACCOUNTS),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */
@@ -272,6 +288,11 @@ public enum Keys {
 
   static Owner ownerOf(byte letter) {
     return OWNERS[Byte.toUnsignedInt(letter)];
+  }
+
+  /** Whether the key is one of this table's. */
+  public boolean has(ByteString key) {
+    return key.byteAt(0) == (byte) letter;
   }
 
   public Holds holds() {

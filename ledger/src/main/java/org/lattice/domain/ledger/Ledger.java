@@ -57,6 +57,7 @@ public final class Ledger {
   private final Newcomers newcomers;
   private final Access access;
   private final Divergences divergences;
+  private final Erasures erasures;
   private final EntryDecider decider;
   private final List<Listener> listeners = new ArrayList<>();
   private final List<Consumer<Listener>> events = new ArrayList<>();
@@ -98,6 +99,9 @@ public final class Ledger {
 
     /** The history has lost its end, at which these addresses of this domain took part. */
     default void cut(ConversationCopy copy, Set<String> localsBefore) {}
+
+    /** The conversation's erasure has begun, or come a step further. */
+    default void erased(ConversationCopy copy) {}
 
     /** A hosted history has been held against the leader's. */
     default void compared(ConversationCopy copy, LeadersHead head) {}
@@ -155,6 +159,7 @@ public final class Ledger {
     this.newcomers = new Newcomers(store, histories);
     this.access = new Access(invitations, newcomers);
     this.divergences = new Divergences(store, histories);
+    this.erasures = new Erasures(domain, store, hallmarks);
     this.decider = new EntryDecider(this, entryStore, store, cache);
   }
 
@@ -217,9 +222,25 @@ public final class Ledger {
     return store.holds(conversation);
   }
 
+  public boolean holdsRow(byte[] key) {
+    return store.holdsRow(key);
+  }
+
   /** Whether the store still has rows that a split gave to another shard. */
   public boolean isShedding() {
     return store.isShedding();
+  }
+
+  /** Has the store's files written anew, without what has been deleted. */
+  public void shrinkStore() {
+    store.shrink();
+  }
+
+  /**
+   * Whether the store's files have yet to lose what a split or {@link #shrinkStore} meant them to.
+   */
+  public boolean isStoreBloated() {
+    return HeldRows.isBloated(store);
   }
 
   /** Those of a store that no ledger has open. */
@@ -399,6 +420,10 @@ public final class Ledger {
 
   public Divergences divergences() {
     return divergences;
+  }
+
+  public Erasures erasures() {
+    return erasures;
   }
 
   public Signers signers() {

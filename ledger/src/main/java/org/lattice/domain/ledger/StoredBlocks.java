@@ -159,7 +159,12 @@ public final class StoredBlocks {
         put(segment, batch);
       }
     }
-    unpackedBytes -= weight(unpacked.remove(copy.id()));
+    forget(copy.id());
+  }
+
+  /** What has been read of the conversation no longer holds. */
+  void forget(String conversation) {
+    unpackedBytes -= weight(unpacked.remove(conversation));
     rewrites++;
   }
 

@@ -60,4 +60,15 @@ public final class Admin {
 
   /** Consecutive encoded entries, the first of which made version {@code afterVersion + 1}. */
   public record History(String conversation, long afterVersion, List<ByteString> entries) {}
+
+  /** Without a person or a conversation it is on everything, and may last for so many days. */
+  public record Hold(
+      @Nullable String person,
+      @Nullable String conversation,
+      @Nullable Integer days,
+      String note,
+      long timeMs) {}
+
+  /** Without a conversation, it is for all that the domain hosts. */
+  public record Retention(@Nullable String conversation, int days) {}
 }

@@ -34,6 +34,7 @@ public final class AdminApi {
     var operators = Guard.Keyholders.ofAdminApi(node.config().paths());
     var backup = new BackupCall(node, operators);
     var discovery = new DiscoveryCalls(node, operators);
+    var records = new RecordCalls(node);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
     new AdminApi(router, new Guard(node.loop(), operators))
@@ -68,6 +69,24 @@ public final class AdminApi {
         .addAnywhere(
             "GET", "/admin/record", discovery::record, "conversation", "person", "from", "to")
         .addAnywhere("GET", "/admin/file", discovery::file, "conversation", "digest")
+        .add("GET", "/admin/holds", records::holds)
+        .add(
+            "PUT",
+            "/admin/holds",
+            records::hold,
+            "person",
+            "conversation",
+            "everything",
+            "days",
+            "note")
+        .add("DELETE", "/admin/holds", records::release, "person", "conversation", "everything")
+        .add("GET", "/admin/retention", records::periods)
+        .add("PUT", "/admin/retention", records::setPeriod, "conversation", "everything", "days")
+        .add("DELETE", "/admin/retention", records::removePeriod, "conversation", "everything")
+        .add("GET", "/admin/erasures", records::erasures, "after", "limit")
+        .addAnywhere("POST", "/admin/erasures", records::erase, "conversation")
+        .add("GET", "/admin/scrub", records::scrubs)
+        .add("POST", "/admin/scrub", records::scrub)
         .add("GET", "/admin/backup", backup, "since")
         .add("POST", "/admin/backup", backup)
         .addAnywhere("POST", "/admin/found", _ -> control.found())

@@ -52,6 +52,7 @@ import org.lattice.domain.account.Doubts;
 import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.backup.Dumps;
+import org.lattice.domain.erasure.Scrubs;
 import org.lattice.node.ClientTls;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin.Checked;
@@ -59,6 +60,7 @@ import org.lattice.node.admin.Admin.Head;
 import org.lattice.node.admin.Admin.History;
 import org.lattice.node.admin.Admin.NewAccount;
 import org.lattice.node.admin.Admin.Range;
+import org.lattice.node.http.ErasureBody;
 import org.lattice.node.http.Json;
 import org.lattice.protocol.export.ExportPages;
 import tools.jackson.core.JacksonException;
@@ -368,6 +370,59 @@ public final class AdminClient {
         | SSLException e) {
       throw new CutShortException("the download from " + url + " was cut short", e);
     }
+  }
+
+  /** A person, a conversation, or with neither everything. */
+  public record Subject(@Nullable String person, @Nullable String conversation) {
+    private String query() {
+      boolean everything = person == null && conversation == null;
+      return "?everything="
+          + (everything ? 1 : 0)
+          + AdminClient.query("person", person)
+          + AdminClient.query("conversation", conversation);
+    }
+  }
+
+  public List<Admin.Hold> holds() throws IOException {
+    return List.of(read(request("/admin/holds"), Admin.Hold[].class));
+  }
+
+  public void hold(Subject subject, @Nullable String note, @Nullable Integer days)
+      throws IOException {
+    String more = query("note", note) + (days == null ? "" : "&days=" + days);
+    send(request("PUT", "/admin/holds" + subject.query() + more, PATIENT)).close();
+  }
+
+  public void release(Subject subject) throws IOException {
+    send(request("DELETE", "/admin/holds" + subject.query(), PATIENT)).close();
+  }
+
+  public List<Admin.Retention> retention() throws IOException {
+    return List.of(read(request("/admin/retention"), Admin.Retention[].class));
+  }
+
+  public void setRetention(Subject subject, int days) throws IOException {
+    send(request("PUT", "/admin/retention" + subject.query() + "&days=" + days, PATIENT)).close();
+  }
+
+  public void removeRetention(Subject subject) throws IOException {
+    send(request("DELETE", "/admin/retention" + subject.query(), PATIENT)).close();
+  }
+
+  public ErasureBody erase(String conversation) throws IOException {
+    return read(
+        request("POST", "/admin/erasures?conversation=" + encode(conversation), PATIENT),
+        ErasureBody.class);
+  }
+
+  /** A page of the erased conversations, as with {@link #accounts}. */
+  public List<ErasureBody> erasures(String after) throws IOException {
+    return List.of(read(request("/admin/erasures?after=" + encode(after)), ErasureBody[].class));
+  }
+
+  /** How the domain's scrubs stand, after beginning another if {@code begin} says so. */
+  public Scrubs.Progress scrub(boolean begin) throws IOException {
+    return read(request(begin ? "POST" : "GET", "/admin/scrub", PATIENT), Scrubs.Progress.class);
   }
 
   /** Lets a new domain begin. Returns false if it has begun already. */

@@ -77,6 +77,10 @@ final class Metrics implements Router.Handler {
         "lattice_backup_timestamp_seconds",
         "When the last backup was taken. 0 if none was, or this node has no copy of the root.",
         node.domain().operator().lastBackupMillis() / 1000);
+    page.add(
+        "lattice_unfinished_scrubs",
+        "Scrubs of erased conversations that some node has yet to do.",
+        node.domain().operator().unfinishedScrubs());
     addShards(page, status.shards(), work);
     node.placement().addTo(page, node.config().index());
     addLoop(page, node.loop());

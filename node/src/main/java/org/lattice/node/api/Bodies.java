@@ -110,7 +110,8 @@ final class Bodies {
     return switch (code) {
       case Refusal.FORBIDDEN, Refusal.NOT_PARTICIPANT, DeniedException.HISTORY_HIDDEN -> 403;
       case DeniedException.NOT_FOUND, Refusal.NO_MESSAGE -> 404;
-      case Refusal.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE -> 409;
+      case Refusal.EXISTS, Refusal.LAST_OWNER, Refusal.DUPLICATE_MESSAGE, DeniedException.CHANGED ->
+          409;
       case Refusal.TOO_LARGE, DeniedException.OVER_QUOTA -> 413;
       default -> 422;
     };

@@ -245,7 +245,8 @@ final class EventStream implements LocalConnection.Listener {
       case UPDATE -> add(message.getUpdate());
       case STATUS -> add("status", CopyStatus.of(message.getStatus()));
       case INBOX_CHANGED -> add("changed", new Changed(message.getInboxChanged()));
-      case CLOSED -> end(message.getClosed().getCause(), null);
+      case CLOSED ->
+          end(message.getClosed().getCause(), message.getClosed().getErased() ? "erased" : null);
       case GOODBYE -> {
         Goodbye goodbye = message.getGoodbye();
         boolean plain = goodbye.getCause() == Goodbye.Cause.UNAUTHORIZED;

@@ -18,6 +18,7 @@ final class TokenUses {
           "GET C/export",
           "GET C/entry",
           "GET C/attention",
+          "GET C/erasure",
           "GET C/participants",
           "GET C/names",
           "GET C/files/{digest}" ->

@@ -129,6 +129,8 @@ public final class UserApi {
         new Route("POST", CONVERSATION + "/successor", WriteCalls::succeed, "wait"),
         new Route("POST", CONVERSATION + "/files", FileCalls::add, "name"),
         new Route("GET", CONVERSATION + "/files/{digest}", FileCalls::read, "wait"),
+        new Route("GET", CONVERSATION + "/erasure", ErasureCalls::read),
+        new Route("POST", CONVERSATION + "/erasure", ErasureCalls::erase),
         new Route("GET", CONVERSATION + "/entry", InboxCalls::one),
         new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
         new Route("GET", CONVERSATION + "/attention", AttentionCalls::read),

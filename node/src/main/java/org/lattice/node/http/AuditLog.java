@@ -55,6 +55,7 @@ public final class AuditLog {
     TOKEN_REVOKED,
     EXPORT,
     DOWNLOAD,
+    ERASURE_ASKED,
     BACKUP,
     SECRET_REFUSED,
     SIGN_IN_REFUSED,

@@ -743,6 +743,43 @@ paths:
               schema: { $ref: "#/components/schemas/InboxEntry" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/conversations/{host}/{name}/erasure:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: readErasure
+      summary: As an owner, see which domains would erase a conversation, or have erased it
+      responses:
+        "200":
+          description: As its host has it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Erasure" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: erase
+      summary: As an owner, erase a conversation at every member, for good
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [confirm]
+              properties:
+                confirm: { $ref: "#/components/schemas/ConversationId" }
+                successor:
+                  type: string
+                  description: Erase only if this successor has all of its present text and files.
+      responses:
+        "200":
+          description: Its host has erased it, now or before.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Erasure" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/conversations/{host}/{name}/attention:
     parameters:
       - $ref: "#/components/parameters/Host"
@@ -1172,6 +1209,19 @@ components:
                 description: The host refused the write. That is final for its Idempotency-Key.
 
   schemas:
+    Erasure:
+      type: object
+      required: [conversation, erased, domains]
+      properties:
+        conversation: { $ref: "#/components/schemas/ConversationId" }
+        erased: { type: boolean }
+        by: { type: string, description: "An owner's address, `operator` or `retention`." }
+        timeMs: { type: integer, format: int64 }
+        domains:
+          type: object
+          additionalProperties:
+            type: string
+            enum: [ready, may_keep, pending, kept, erasing, erased, unsupported]
     Named:
       type: object
       required: [address]

@@ -88,7 +88,10 @@ abstract class ApiFixture {
             + (route.uploads() ? "?name=x" : "");
     String body =
         switch (route.method()) {
-          case "POST" -> path.endsWith("/successor") ? "{}" : "{'text':'x'}";
+          case "POST" ->
+              path.endsWith("/erasure")
+                  ? "{'confirm':'" + conversation + "'}"
+                  : path.endsWith("/successor") ? "{}" : "{'text':'x'}";
           case "PUT" -> path.endsWith("/read") ? "{'version':1}" : "{'role':'reader'}";
           case "PATCH" ->
               path.endsWith("/attention")

@@ -64,6 +64,8 @@ class OddValuesTest extends ApiFixture {
       DELETE|C/messages/<M>?version=<1>||
       GET|/v1/addresses/<x@a.test>||
       GET|/v1/unread|Authorization|
+      GET|C/erasure||
+      POST|C/erasure||{'confirm':<'ID'>,'successor':<'a.test/none'>}
       GET|C/attention||
       GET|C/entry||
       PATCH|C/attention||{'muted':<true>,'archived':<false>}

@@ -1,0 +1,109 @@
+package org.lattice.cli.operate;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.text.Spellings;
+import org.lattice.node.NodeConfig;
+import org.lattice.node.admin.Admin;
+import org.lattice.node.admin.AdminClient;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "holds",
+    description = "Keep what is erased, for the operator alone, until the hold is released.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {HoldsCommand.Add.class, HoldsCommand.Release.class, HoldsCommand.ListAll.class})
+public final class HoldsCommand {
+  static final class Subject {
+    @Option(
+        names = "--person",
+        paramLabel = "ACCOUNT",
+        description = "Each conversation that they were ever in.")
+    private @Nullable String person;
+
+    @Option(names = "--conversation", paramLabel = "ID", description = "Hosted here or elsewhere.")
+    private @Nullable String conversation;
+
+    @Option(names = "--everything", description = "Every conversation.")
+    boolean everything;
+
+    AdminClient.Subject toSubject() {
+      return new AdminClient.Subject(person, conversation);
+    }
+  }
+
+  @Command(name = "add", description = "Place a hold.")
+  static final class Add extends DomainCommand {
+    @ArgGroup(multiplicity = "1")
+    private Subject subject = new Subject();
+
+    @Option(
+        names = "--days",
+        paramLabel = "N",
+        description = "With --everything: keep each for this long after its erasure.")
+    private @Nullable Integer days;
+
+    @Option(
+        names = "--note",
+        paramLabel = "TEXT",
+        description = "For your own list. No other domain sees it.")
+    private @Nullable String note;
+
+    @Override
+    int run(NodeConfig config) throws IOException {
+      AdminClient node = servingNode(config);
+      if (subject.conversation != null) {
+        requireHeld(node, subject.conversation);
+      }
+      node.hold(subject.toSubject(), note, days);
+      out().println("The hold is in force.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "release",
+      description = "End a hold. What only it kept is then dropped for good.")
+  static final class Release extends DomainCommand {
+    @ArgGroup(multiplicity = "1")
+    private Subject subject = new Subject();
+
+    @Override
+    int run(NodeConfig config) throws IOException {
+      servingNode(config).release(subject.toSubject());
+      out().println("Released.");
+      return 0;
+    }
+  }
+
+  @Command(name = "list", description = "List the holds.")
+  static final class ListAll extends DomainCommand {
+    @Override
+    int run(NodeConfig config) throws IOException {
+      for (Admin.Hold hold : servingNode(config).holds()) {
+        String everything =
+            hold.days() == null ? "everything" : "everything, for " + hold.days() + " days";
+        String subject =
+            requireNonNullElse(hold.person(), requireNonNullElse(hold.conversation(), everything));
+        out()
+            .println(
+                String.join(
+                    "\t", subject, Instant.ofEpochMilli(hold.timeMs()).toString(), hold.note()));
+      }
+      return 0;
+    }
+  }
+
+  /** A mistyped id would otherwise seem to have worked. */
+  static void requireHeld(AdminClient node, String conversation) throws IOException {
+    if (node.heads(List.of(Spellings.conversation(conversation))).getFirst().version() == 0) {
+      throw new IOException("this domain does not hold " + conversation);
+    }
+  }
+}

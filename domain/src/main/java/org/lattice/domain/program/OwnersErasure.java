@@ -1,0 +1,114 @@
+package org.lattice.domain.program;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Names;
+import org.lattice.document.Refusal;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.proto.FilesProto.Inheritance;
+import org.lattice.domain.service.DomainAccess;
+import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+
+/** What an owner may do about erasing a conversation. Its host judges who is one. */
+public record OwnersErasure(DomainAccess domain, String address, String conversation) {
+  /** How the domains stand, before an erasure or after it. */
+  public CompletableFuture<ErasureReport> report() {
+    return ask(ErasureRequest.newBuilder());
+  }
+
+  /** Completes once the host has committed it. A repeat gets the report. */
+  public CompletableFuture<ErasureReport> erase() {
+    return ask(ErasureRequest.newBuilder().setErase(true));
+  }
+
+  /** The same, but only if a successor of this domain's has all of its present text and files. */
+  public CompletableFuture<ErasureReport> eraseFor(String successor) {
+    checkArgument(
+        Names.isConversation(successor) && Names.isHostedBy(successor, domain.settings().domain()),
+        "A successor is a conversation of your own domain.");
+    return checkAccess()
+        .thenCompose(_ -> domain.call(services -> services.files().inheritance(successor, address)))
+        .thenCompose(
+            heir ->
+                ask(
+                    ErasureRequest.newBuilder()
+                        .setErase(true)
+                        .setVersion(copiedVersion(successor, heir))));
+  }
+
+  private long copiedVersion(String successor, Inheritance heir) {
+    List<String> source = Splitter.on('#').splitToList(heir.getSource());
+    Long version =
+        source.size() == 3 && source.getFirst().equals(conversation)
+            ? Longs.tryParse(source.get(1))
+            : null;
+    checkArgument(
+        version != null && version > 0,
+        "%s is no successor of it that you take part in.",
+        successor);
+    if (heir.getLacksFiles()) {
+      throw new UnavailableException("the successor is still copying files");
+    }
+    return version;
+  }
+
+  private CompletableFuture<ErasureReport> ask(ErasureRequest.Builder asked) {
+    ErasureRequest request = asked.setBy(address).build();
+    return checkAccess()
+        .thenCompose(
+            _ ->
+                domain.call(
+                    services -> {
+                      if (services.ledger().format() < Erasures.FIRST_FORMAT) {
+                        throw new DeniedException(
+                            Refusal.OUTDATED,
+                            "Erasing needs your server's operator to finish its upgrade.");
+                      }
+                      domain.requireCaller();
+                      return services.erasures().ask(conversation, request);
+                    }))
+        .thenApply(this::unlessRefused);
+  }
+
+  /** Only this domain knows whether the account is the one that was invited. */
+  private CompletableFuture<Boolean> checkAccess() {
+    return new Reads(domain, address)
+        .document(conversation, _ -> true)
+        .exceptionallyCompose(
+            failure ->
+                domain
+                    .read(
+                        services -> {
+                          ConversationCopy copy = services.ledger().conversation(conversation);
+                          return copy.isErased()
+                              && services.ledger().access().tookPart(copy, address);
+                        })
+                    .thenCompose(took -> took ? completedFuture(true) : failedFuture(failure)));
+  }
+
+  private ErasureReport unlessRefused(ErasureReport report) {
+    return switch (report.getRefusal()) {
+      case NONE -> report;
+      case NOT_OWNER ->
+          throw new DeniedException(Refusal.FORBIDDEN, "Only an owner may erase a conversation.");
+      case CHANGED ->
+          throw new DeniedException(
+              DeniedException.CHANGED,
+              "It has changed since its successor was made, so nothing is erased.");
+      case OUTDATED ->
+          throw new DeniedException(
+              Refusal.OUTDATED,
+              "This needs a newer release of Lattice at " + Names.hostOf(conversation) + ".");
+      case NOT_FOUND, UNRECOGNIZED -> throw DeniedException.notFound(conversation);
+    };
+  }
+}

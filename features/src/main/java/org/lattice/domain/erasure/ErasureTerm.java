@@ -1,0 +1,86 @@
+package org.lattice.domain.erasure;
+
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Levels;
+import org.lattice.document.Names;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.LegalHolds;
+import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.link.PeerChannels;
+import org.lattice.domain.proto.RecordsProto.ErasureRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStep;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.protocol.proto.ErasureProto.Erasure;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
+
+/** What a leader's work on erasures runs on. */
+record ErasureTerm(ScopedLoop loop, Ledger ledger, Rounds rounds, PeerChannels channels) {
+  Erasures erasures() {
+    return ledger.erasures();
+  }
+
+  /** A time that has surely come, so that no wrong clock ends a wait. */
+  long provenMillis() {
+    return ledger.keyClock().provenMillis();
+  }
+
+  ErasureState state(String conversation, ErasureRow row) {
+    return erasures().state(conversation, row, provenMillis());
+  }
+
+  /** Whether a peer has named a conversation of this shard and that host. */
+  boolean holds(String conversation, String host) {
+    return Names.isConversation(conversation)
+        && Names.isHostedBy(conversation, host)
+        && ledger.holds(conversation);
+  }
+
+  /** Null unless the peer can be told something now. Every word is repeated, so none is queued. */
+  @Nullable PeerChannel open(String peer) {
+    if (!ledger.federatesWith(peer)) {
+      return null;
+    }
+    PeerChannel link = channels.to(peer);
+    link.wantConnection();
+    return link.isConnected() && link.level() > Levels.FIRST && link.hasLiveRoom(0) ? link : null;
+  }
+
+  void close(String conversation, ErasureStep.Close.Builder close, @Nullable Runnable applied) {
+    close.setSteadyMs(ledger.keyClock().steadyMillis());
+    log(conversation, ErasureStep.newBuilder().setClose(close), applied);
+  }
+
+  /** Only in the turn in which nothing was found to hold it. */
+  void drop(String conversation) {
+    // A restore's findings may yet bring back a hold.
+    if (!Restores.areWithdrawing(ledger)) {
+      log(conversation, ErasureStep.newBuilder().setDrop(LegalHolds.placed(ledger.store())), null);
+    }
+  }
+
+  void heard(String conversation, String domain, ErasureState state) {
+    var heard = ErasureStep.Heard.newBuilder().setDomain(domain).setState(state);
+    log(conversation, ErasureStep.newBuilder().setHeard(heard), null);
+  }
+
+  /** This domain's decision on a conversation that it hosts. */
+  ErasureStep.Close.Builder decide(ConversationCopy copy, String by) {
+    long createdMillis = Erasures.createdMillis(ledger, copy);
+    return ErasureStep.Close.newBuilder()
+        .setErasure(
+            Erasure.newBuilder()
+                .setVersion(copy.version())
+                .setBy(by)
+                .setTimeMs(loop.wallMillis())
+                .setCreatedMs(createdMillis)
+                .setSeal(erasures().seal(copy.id(), createdMillis)));
+  }
+
+  private void log(String conversation, ErasureStep.Builder step, @Nullable Runnable applied) {
+    rounds.add(Erasures.command(conversation, step), applied);
+  }
+}

@@ -1,0 +1,42 @@
+package org.lattice.domain.erasure;
+
+import org.lattice.document.Limits;
+import org.lattice.document.Names;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.protocol.proto.ErasureProto.Erasure;
+import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
+
+/** Checks what another domain says about an erasure, before it is stored or shown. */
+final class ErasureWords {
+  private static final int MOST_SEAL_BYTES = 64;
+  private static final int MOST_BYTES = 512;
+
+  private ErasureWords() {}
+
+  static boolean isSound(Erasure erasure) {
+    String by = erasure.getBy();
+    return erasure.getSerializedSize() <= MOST_BYTES
+        && erasure.getSeal().size() <= MOST_SEAL_BYTES
+        && Long.compareUnsigned(erasure.getTimeMs(), Limits.MAX_INTEGER) <= 0
+        && (by.isEmpty()
+            || by.equals(Erasures.OPERATOR)
+            || by.equals(Erasures.RETENTION)
+            || Names.isAddress(by));
+  }
+
+  static boolean isSound(ErasureReport report) {
+    return isSound(report.getErasure())
+        && report.getRefusal() != ErasureReport.Refusal.UNRECOGNIZED
+        && report.getDomainsMap().keySet().stream().allMatch(Names::isDomain)
+        && !report.getDomainsMap().containsValue(ErasureState.UNRECOGNIZED);
+  }
+
+  /** Whether a member can say this of an erasure. */
+  static boolean isReceipt(ErasureState state) {
+    return switch (state) {
+      case PENDING, KEPT, ERASING, ERASED -> true;
+      case UNSUPPORTED, READY, MAY_KEEP, UNRECOGNIZED -> false;
+    };
+  }
+}

@@ -1,0 +1,213 @@
+package org.lattice.domain.erasure;
+
+import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Names;
+import org.lattice.domain.call.Method;
+import org.lattice.domain.call.PendingCalls;
+import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.gather.Gathering;
+import org.lattice.domain.lead.Leader;
+import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.link.PeerChannel;
+import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.RecordsProto.ErasureList;
+import org.lattice.domain.proto.RecordsProto.ErasureQuestion;
+import org.lattice.domain.proto.RecordsProto.ErasureRow;
+import org.lattice.domain.proto.RecordsProto.ErasuresAfter;
+import org.lattice.domain.schedule.ScopedLoop;
+import org.lattice.domain.setup.Feature;
+import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.FederationProto.Packet;
+
+/** The erasures of one shard, at any of its copies. Its callers check who is asking. */
+public final class ShardErasures implements Feature {
+  private static final Method<ErasureQuestion, ErasureReport> QUESTION =
+      new Method<>(Kind.ERASURE, ErasureQuestion.parser(), ErasureReport.parser());
+  private static final Method<ErasuresAfter, ErasureList> LIST =
+      new Method<>(Kind.ERASURES, ErasuresAfter.parser(), ErasureList.parser());
+  private static final long PATIENCE_NANOS = 8 * SECOND;
+
+  private final ErasureParts parts;
+  private final Ledger ledger;
+  private final Leadership leadership;
+  private final PendingCalls calls;
+  private final Gathering gathering;
+  private final Scrubs scrubs;
+  private @Nullable Term term;
+  private boolean serving;
+
+  public ShardErasures(ErasureParts parts, PendingCalls calls, Gathering gathering) {
+    this.parts = parts;
+    this.ledger = parts.ledger();
+    this.leadership = parts.leadership();
+    this.calls = calls;
+    this.gathering = gathering;
+    this.scrubs = new Scrubs(parts);
+    ledger.listen(scrubs);
+    leadership.calls().serve(QUESTION, this::asked);
+    gathering.serve(LIST, () -> serving, this::listHere);
+  }
+
+  /** The leader may have changed. */
+  @Override
+  public void setServing(boolean nowServing) {
+    serving = nowServing;
+    Leader leader = leadership.leader();
+    if (term != null && !term.leader.equals(leader)) {
+      term.close();
+      term = null;
+    }
+    if (term == null && leader != null) {
+      term = new Term(leader);
+    }
+    if (serving) {
+      scrubs.wake();
+    }
+  }
+
+  public Scrubs scrubs() {
+    return scrubs;
+  }
+
+  /** Has the conversation's host answer. Fails if it cannot be reached. */
+  public CompletableFuture<ErasureReport> ask(String conversation, ErasureRequest request) {
+    var question = ErasureQuestion.newBuilder().setConversation(conversation).setRequest(request);
+    String unanswered =
+        Names.hostOf(conversation)
+            + " has not answered"
+            + (request.getErase() ? ", and may or may not have erased it; ask again" : "");
+    return calls
+        .follow(
+            leadership
+                .calls()
+                .call(leadership::leaderNode, QUESTION, question.build(), PATIENCE_NANOS))
+        .exceptionallyCompose(_ -> failedFuture(new UnavailableException(unanswered)));
+  }
+
+  /** What this domain itself knows. Null unless the conversation is erased. */
+  public @Nullable ErasureReport known(String conversation) {
+    ErasureRow row = ledger.erasures().of(conversation);
+    return row == null
+        ? null
+        : ledger.erasures().report(conversation, row, ledger.keyClock().provenMillis()).build();
+  }
+
+  /** The next of all the domain's, in order of id. */
+  public CompletableFuture<List<ErasureList.Item>> list(String after, int limit) {
+    ErasuresAfter question = ErasuresAfter.newBuilder().setAfter(after).setLimit(limit).build();
+    return (gathering.isAlone()
+            ? listHere(question).thenApply(List::of)
+            : gathering.askEach(gathering.shards(), LIST, _ -> question))
+        .thenApply(
+            lists ->
+                lists.stream()
+                    .flatMap(list -> list.getItemsList().stream())
+                    .sorted(comparing(ErasureList.Item::getConversation))
+                    .limit(limit)
+                    .toList());
+  }
+
+  private CompletableFuture<ErasureList> listHere(ErasuresAfter question) {
+    ErasureList.Builder list = ErasureList.newBuilder();
+    return calls.readInSteps(
+        result -> {
+          int count = list.getItemsCount();
+          String last =
+              count == 0 ? question.getAfter() : list.getItems(count - 1).getConversation();
+          List<String> next = ledger.erasures().after(Keys.ERASURE, last, 1);
+          if (next.isEmpty() || count == question.getLimit()) {
+            result.complete(list.build());
+          } else {
+            list.addItemsBuilder()
+                .setConversation(next.getFirst())
+                .setReport(requireNonNull(known(next.getFirst())));
+          }
+        });
+  }
+
+  /** Whether the command writes or deletes a row of one of these tables. */
+  static boolean writes(Command command, Keys... tables) {
+    for (Row row : command.getRows().getRowsList()) {
+      for (Keys table : tables) {
+        if (table.has(row.getKey())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void asked(ErasureQuestion question, Consumer<ErasureReport> answers) {
+    String id = question.getConversation();
+    if (term == null || !ledger.holds(id) || !isUpgraded()) {
+      return;
+    }
+    if (Names.isHostedBy(id, ledger.domain())) {
+      term.host.ask(id, question.getRequest(), answers);
+    } else {
+      term.member.ask(question, answers);
+    }
+  }
+
+  private boolean isUpgraded() {
+    return ledger.format() >= Erasures.FIRST_FORMAT;
+  }
+
+  /** The work that this copy does while it leads. */
+  private final class Term {
+    private final Leader leader;
+    private final ScopedLoop scope = new ScopedLoop(parts.loop());
+    private final HostErasures host;
+    private final MemberErasures member;
+    private final List<Ledger.Listener> listeners;
+
+    Term(Leader leader) {
+      ErasureTerm shared = new ErasureTerm(scope, ledger, leader.rounds(), leader.channels());
+      this.leader = leader;
+      this.host = new HostErasures(shared);
+      this.member = new MemberErasures(shared);
+      this.listeners =
+          List.of(
+              new DueErasures(shared, this::look), new Expiry(shared, parts.environment().aside()));
+      listeners.forEach(ledger::listen);
+      leader.passErasuresTo(onceUpgraded(host::receive), onceUpgraded(member::receive));
+    }
+
+    private void look(String conversation, ErasureRow row) {
+      if (Names.isHostedBy(conversation, ledger.domain())) {
+        host.look(conversation, row);
+      } else {
+        member.look(conversation, row);
+      }
+    }
+
+    /** Until then a domain is as silent about erasures as release 0.5.0. */
+    private BiConsumer<PeerChannel, Packet> onceUpgraded(BiConsumer<PeerChannel, Packet> receiver) {
+      return (link, packet) -> {
+        if (isUpgraded()) {
+          receiver.accept(link, packet);
+        }
+      };
+    }
+
+    void close() {
+      scope.close();
+      listeners.forEach(ledger::forget);
+    }
+  }
+}

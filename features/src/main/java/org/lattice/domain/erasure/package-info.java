@@ -1,0 +1,2 @@
+/** Erasing conversations: between domains, by age, and from each node's disk. */
+package org.lattice.domain.erasure;

@@ -1,0 +1,122 @@
+package org.lattice.domain.ledger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Delta;
+import org.lattice.document.Levels;
+import org.lattice.document.Refusal;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.RecordsProto.ErasureRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStage;
+import org.lattice.domain.proto.RecordsProto.ErasureStep;
+import org.lattice.domain.proto.RecordsProto.ScrubRow;
+import org.lattice.platform.Store;
+import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
+import org.lattice.protocol.proto.FederationProto;
+
+/**
+ * Which of a shard's conversations are erased, and how far that has come. See journal/erasure.md.
+ */
+public final class Erasures {
+  public static final int FIRST_FORMAT = 6;
+
+  // Who else than an owner may have decided one.
+  public static final String OPERATOR = "operator";
+  public static final String RETENTION = "retention";
+
+  private final String domain;
+  private final Store store;
+  private final Hallmarks hallmarks;
+
+  Erasures(String domain, Store store, Hallmarks hallmarks) {
+    this.domain = domain;
+    this.store = store;
+    this.hallmarks = hallmarks;
+  }
+
+  public @Nullable ErasureRow of(String conversation) {
+    byte[] row = store.get(Keys.ERASURE.of(conversation));
+    return row == null ? null : Stored.parse(ErasureRow.parser(), row);
+  }
+
+  /** The next few conversations that have a row in one of the erasures' tables, in order. */
+  public List<String> after(Keys table, String conversation, int most) {
+    List<String> ids = new ArrayList<>();
+    store.scanSizes(
+        Keys.next(table.of(conversation)),
+        Keys.end(table.of()),
+        (key, _) -> ids.add(Keys.name(key, 1)) && ids.size() < most);
+    return ids;
+  }
+
+  /** Whether a restore has found some that users could still read. */
+  public boolean areBeingRepeated() {
+    return !after(Keys.ERASURE_FOUND, "", 1).isEmpty();
+  }
+
+  /** How this domain stands. */
+  public ErasureState state(String conversation, ErasureRow row, long provenMillis) {
+    if (row.getStage() == ErasureStage.DROPPED) {
+      return scrubs().getFinished() >= row.getScrub() ? ErasureState.ERASED : ErasureState.ERASING;
+    }
+    return LegalHolds.cover(store, conversation, row, provenMillis)
+        ? ErasureState.KEPT
+        : ErasureState.PENDING;
+  }
+
+  /** How it stands, and at a host how each member does. */
+  public ErasureReport.Builder report(String conversation, ErasureRow row, long provenMillis) {
+    ErasureReport.Builder report =
+        ErasureReport.newBuilder().setErasure(row.getErasure().toBuilder().clearSeal());
+    row.getHeardMap()
+        .forEach(
+            (member, state) ->
+                report.putDomains(member, isOutdated(member) ? ErasureState.UNSUPPORTED : state));
+    return report.putDomains(domain, state(conversation, row, provenMillis));
+  }
+
+  /** Whether a peer is known to run a release that cannot erase. */
+  public boolean isOutdated(String peer) {
+    return DomainLevels.of(store, peer) == Levels.FIRST;
+  }
+
+  public ScrubRow scrubs() {
+    return Stored.parse(
+        ScrubRow.parser(), requireNonNullElse(store.get(Keys.SCRUB.of()), Keys.NOTHING));
+  }
+
+  /** The number of the scrub that this shard's last drop needs, or 0. */
+  public long wantedScrub() {
+    byte[] row = store.get(Keys.SCRUB_WANTED.of());
+    return row == null ? 0 : Longs.fromByteArray(row);
+  }
+
+  /** What shows this domain, after any restore, that it has erased a conversation of its own. */
+  public ByteString seal(String conversation, long createdMillis) {
+    return requireNonNullElse(
+        hallmarks.seal("erasure " + conversation + " " + createdMillis), ByteString.EMPTY);
+  }
+
+  /** Of a copy that has some history. */
+  public static long createdMillis(Ledger ledger, ConversationCopy copy) {
+    return ledger.histories().after(copy, 0).entries().getFirst().timeMillis();
+  }
+
+  /** The answer to any delta for an erased conversation. It is the one that a stranger gets. */
+  public static FederationProto.Refusal refusal(ConversationCopy copy, Delta delta) {
+    Refusal cause = Refusal.notParticipant();
+    return copy.hosted() && delta.creates() && copy.isLocal(delta.writer().author())
+        ? Refusals.refusal(copy, delta, Refusal.EXISTS, copy.id() + " exists already.")
+        : Refusals.refusal(copy, delta, cause.code(), cause.getMessage());
+  }
+
+  public static Command command(String conversation, ErasureStep.Builder step) {
+    return Command.newBuilder().setConversation(conversation).setErasure(step).build();
+  }
+}

@@ -1,0 +1,149 @@
+package org.lattice.node.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import com.google.common.primitives.Booleans;
+import java.util.concurrent.CompletableFuture;
+import org.lattice.document.Names;
+import org.lattice.domain.admin.Records;
+import org.lattice.domain.proto.RecordsProto.HoldRow;
+import org.lattice.domain.text.Spellings;
+import org.lattice.node.http.ErasureBody;
+import org.lattice.node.http.HttpException;
+import org.lattice.node.http.Request;
+import org.lattice.node.http.Response;
+import org.lattice.node.shards.ShardLoops;
+
+/** The admin API's calls about holds, retention, erasures and scrubs. */
+final class RecordCalls {
+  private final Machinery node;
+
+  RecordCalls(Machinery node) {
+    this.node = node;
+  }
+
+  CompletableFuture<Response> holds(Request request) {
+    return records(request)
+        .holds()
+        .thenApply(
+            holds ->
+                Response.json(
+                    holds.entrySet().stream()
+                        .map(one -> hold(one.getKey(), one.getValue()))
+                        .toList()));
+  }
+
+  CompletableFuture<Response> hold(Request request) {
+    String note = requireNonNullElse(request.optional("note"), "");
+    int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
+    return records(request).hold(subject(request), note, days).thenApply(_ -> Response.empty(204));
+  }
+
+  CompletableFuture<Response> release(Request request) {
+    return records(request)
+        .release(subject(request))
+        .thenApply(was -> removed(was, "There is no such hold."));
+  }
+
+  CompletableFuture<Response> periods(Request request) {
+    return records(request)
+        .periods()
+        .thenApply(
+            periods ->
+                Response.json(
+                    periods.entrySet().stream()
+                        .map(
+                            one ->
+                                new Admin.Retention(
+                                    Strings.emptyToNull(one.getKey()), one.getValue()))
+                        .toList()));
+  }
+
+  CompletableFuture<Response> setPeriod(Request request) {
+    int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
+    return records(request).setPeriod(subject(request), days).thenApply(_ -> Response.empty(204));
+  }
+
+  CompletableFuture<Response> removePeriod(Request request) {
+    return records(request)
+        .removePeriod(subject(request))
+        .thenApply(was -> removed(was, "There is no such period."));
+  }
+
+  CompletableFuture<Response> erasures(Request request) {
+    int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH / 4);
+    return records(request)
+        .erasures(request.query("after", ""), limit)
+        .thenApply(
+            items ->
+                Response.json(
+                    items.stream()
+                        .map(one -> ErasureBody.of(one.getConversation(), one.getReport()))
+                        .toList()));
+  }
+
+  CompletableFuture<Response> erase(Request request) {
+    String id = Spellings.conversation(request.query("conversation"));
+    request.requireAwaited();
+    return new ShardLoops(node.shards())
+        .holding(id, copy -> new Records(copy.domain()).erase(id))
+        .thenApply(
+            report -> {
+              if (!report.hasErasure()) {
+                throw HttpException.notFound("This server does not hold " + id + ".");
+              }
+              return Response.json(ErasureBody.of(id, report));
+            });
+  }
+
+  CompletableFuture<Response> scrubs(Request request) {
+    return records(request).scrubs().thenApply(Response::json);
+  }
+
+  CompletableFuture<Response> scrub(Request request) {
+    return records(request).scrub().thenCompose(_ -> scrubs(request));
+  }
+
+  private Records records(Request request) {
+    return new Records(node.domain().forCaller(request::requireAwaited));
+  }
+
+  /** Everything must be asked for in so many words, lest an empty variable in a script mean it. */
+  private String subject(Request request) {
+    String person = request.optional("person");
+    String conversation = request.optional("conversation");
+    boolean everything = request.number("everything", 0, 1, 0) == 1;
+    if (Booleans.countTrue(person != null, conversation != null, everything) != 1) {
+      throw HttpException.badRequest(
+          "Say what this is for, with exactly one of its parameters for that.");
+    }
+    if (person != null) {
+      String address =
+          Spellings.address(person.contains("@") ? person : person + "@" + node.config().domain());
+      checkArgument(Names.isAddress(address), "A person is an account's name or address.");
+      return address;
+    }
+    String id = conversation == null ? "" : Spellings.conversation(conversation);
+    checkArgument(
+        everything || Names.isConversation(id), "A conversation's id is host-domain/name.");
+    return id;
+  }
+
+  private static Admin.Hold hold(String subject, HoldRow row) {
+    return new Admin.Hold(
+        Names.isAddress(subject) ? subject : null,
+        Names.isConversation(subject) ? subject : null,
+        row.getDays() == 0 ? null : row.getDays(),
+        row.getNote(),
+        row.getTimeMs());
+  }
+
+  private static Response removed(boolean was, String otherwise) {
+    if (!was) {
+      throw HttpException.notFound(otherwise);
+    }
+    return Response.empty(204);
+  }
+}
