@@ -180,6 +180,17 @@ export interface Completions {
 
 export type AddressStatus = "known" | "unknown" | "disabled" | "elsewhere" | "undelivered";
 
+export type ErasureState =
+  "ready" | "may_keep" | "pending" | "kept" | "erasing" | "erased" | "unsupported";
+
+export interface Erasure {
+  readonly erased: boolean;
+  /** An owner's address, `operator` or `retention`. */
+  readonly by?: string;
+  readonly timeMs?: number;
+  readonly domains: Readonly<Record<string, ErasureState>>;
+}
+
 export type ExportFormat = "markdown" | "html" | "zip" | "history";
 
 interface AddedFile {
@@ -484,7 +495,7 @@ export class HttpApi {
    */
   async successor(
     origin: string,
-    participants: readonly { address: string; role: Role }[],
+    participants: readonly { address: string; role: Role }[] | undefined,
     idempotencyKey = newSecret(),
     name?: string,
     inherited?: readonly string[],
@@ -497,6 +508,17 @@ export class HttpApi {
     };
     return (await this.json<{ conversation: string }>(`conversations/${origin}/successor`, call))
       .conversation;
+  }
+
+  /** For an owner: how each domain stands, before the conversation is erased or after. */
+  erasure(conversation: string): Promise<Erasure> {
+    return this.json(`conversations/${conversation}/erasure`);
+  }
+
+  /** For an owner: erases the conversation at every member. It cannot be undone. With a `successor`, only if that has all of it. */
+  erase(conversation: string, successor?: string): Promise<Erasure> {
+    const call = { method: "POST", body: { confirm: conversation, successor } };
+    return this.json(`conversations/${conversation}/erasure`, call);
   }
 
   /** When that version was made, and whether any followed it. Nothing if it has another hash. */

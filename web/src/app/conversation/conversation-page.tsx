@@ -6,6 +6,7 @@ import { openTitle } from "../shell/page-title";
 import { route as place, type Route } from "../shell/route";
 import { titleOf } from "../ui/names";
 import { useDozing } from "./dozing";
+import { ErasureReport } from "./erasure";
 import { BackLink, Banners, Header } from "./header";
 import { MessageList } from "./message-list";
 import { useMarkRead, usePrivateReplies, useSignposts, useStartingPoint } from "./reading";
@@ -16,6 +17,7 @@ import { useChanges, useLive } from "./use-changes";
 
 const ABSENCES: Partial<Record<Access, string>> = {
   loading: "Opening…",
+  erased: "This conversation has been erased.",
   outdated: "This conversation needs a newer version of this page. Reload it.",
   notFound:
     "This conversation does not exist, or you are not in it. If someone adds you, it opens here.",
@@ -63,6 +65,7 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
       <p class={conversation.access === "loading" ? "empty late" : "empty"}>
         {ABSENCES[conversation.access]}
       </p>
+      {conversation.access === "erased" && <ErasureReport id={id} />}
     </>
   );
 }

@@ -2,6 +2,7 @@ import {
   CheckCheck,
   ChevronLeft,
   CopyPlus,
+  Eraser,
   FileArchive,
   FileCode,
   FileText,
@@ -26,6 +27,7 @@ import { titleOf } from "../ui/names";
 import { toast, toastError } from "../ui/toasts";
 import { absencesIn, isPresent } from "./absences";
 import { withEveryone } from "./crowds";
+import { EraseDialog } from "./erasure";
 import { HereNow } from "./here-now";
 import { isGone, plainText } from "./outline";
 import { PeopleDialog, peopleOf } from "./people-dialog";
@@ -110,6 +112,13 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
       danger: true,
       run: () => withEveryone(conversation, () => leave(session, conversation)),
     },
+    isOpen &&
+      conversation.document?.participants.get(session.address) === "owner" && {
+        label: "Erase conversation",
+        icon: Eraser,
+        danger: true,
+        run: () => openDialog(<EraseDialog conversation={conversation} />),
+      },
   ];
   return (
     <header class="header">

@@ -27,7 +27,7 @@ import { firstHead, type Head, isCreation, Writer } from "./writer";
  * - released: the program has given it up.
  */
 export type Access =
-  "loading" | "open" | "notFound" | "removed" | "tooMany" | "outdated" | "released";
+  "loading" | "open" | "notFound" | "removed" | "erased" | "tooMany" | "outdated" | "released";
 
 export type HostStatus =
   | { readonly state: "live" | "unreachable" }
@@ -447,7 +447,13 @@ export class Conversation {
     }
   }
 
-  receiveClosed({ cause }: wire.Closed): void {
+  receiveClosed({ cause, erased }: wire.Closed): void {
+    if (erased) {
+      this.stop();
+      this.document = undefined;
+      this.access = "erased";
+      return;
+    }
     // A takeover resumes from before its deltas, which may be before a removal and a return.
     const isOfBase = cause === wire.Closed_Cause.DIVERGED || cause === wire.Closed_Cause.REMOVED;
     if (isOfBase && this.takeover) {
