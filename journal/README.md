@@ -125,6 +125,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [New conversations during a recovery](work-during-a-recovery.md) | |
 | [Backups of what has changed](backups-of-changes.md) | |
 | [Hiding the past from those who are added](newcomers.md) | |
+| [Erasing whole conversations](erasure.md) | |
 
 ## Failover
 
