@@ -59,6 +59,30 @@ With the scheduler, on 14 cores, 1,000 conversations and an outage of 15 s, one 
 
 Those cores were full. The stand-ins took nine, about 0.9 ms for each history with their live work, and threads waited for 27 more. So the figures say what the rig does, and little about the host.
 
+On 32 idle cores, with the live typists on real domains, one run of each:
+
+    jq '.warmup_s = 20 | .domains.count = 153 | .domains.accounts = 76500
+      | .conversations[0].count = 1000 | .conversations[1] += {servers: [3, 3], domains: [151, 152]}
+      | .phases[0].seconds = 2 | .phases[1].seconds = 15 | .phases[2].seconds = 60 | .phases[3].seconds = 1' \
+      scenarios/backfill.json >s.json
+    ./lattice bench s.json --focus 0,1,151,152 --read-copies 0.002 --report r.json
+    jq -rf benchmarks/backfill.jq r.json
+
+The split host also has `--shards 0=3 --node-jvm=-XX:ActiveProcessorCount=4`. The later build has other changes too.
+
+| 150,000 histories | Split: 412b3e15 | 1886db30 | One shard: 412b3e15 | 1886db30 |
+|---|---|---|---|---|
+| Caught up, s | 8 | 7 | 9 | 8 |
+| Through the relay, MB | 293 | 108 | 301 | 108 |
+| The host's busiest loop | 62% | 39% | 70% | 49% |
+| Live typists, p99 | 134 | 131 | 183 | 188 |
+| All `delivered` in the first second, p99 | 134 | 166 | 230 | 269 |
+| Returning readers, p99 | 761 | 823 | 740 | 798 |
+| An open, until current: the longest of 30 | 1,267 | 1,154 | 1,394 | 1,212 |
+
+So with the scheduler, typing is about as it was, and only the first second is slow. Opens still miss their second. The catch-up gained little time. It ran at about 20,000 histories a second, start included, where the full size needs 50,000.
+The host's loop was half idle and the stand-ins took 11 cores, but we did not find which bounds it: they, the pace's slow growth, or the load tool's polling. The full size, `own/stale-400k.json` and the return in `federation.json` were not run.
+
 `stale.json` at 3dff0f87, once, beside other work: caught up in 3.9 s, against 3.4 before. Live typists had a p99 of 143-148 ms in those seconds. Its one long history is wanted, and not bundled.
 
 ## Opens before backlogs
@@ -93,7 +117,7 @@ A quarter took 104 s, in a run that was spoilt as below. The waits that remain a
 ## What is left
 
 - **Repairs are not paced.** In the fourth of a row of outages, typists waited for 4-5 s, with and without the budget. By the times, the connection's patience had grown past the outage, so all that it had sent into it went again at once.
-- **The first second** of a mass return has a p99 of 500 ms on a host of one core, before and after. We did not find out why. Opens miss their second at the same time.
+- **The first second** of a mass return has a p99 of 230-500 ms on a host of one shard, before and after. We did not find out why. Opens miss their second at the same time.
 - Returning typists' backlogs cost what they did.
 - A history that lacks over 8,192 versions is wanted, since it would gain only one bundle in a round trip. Requests for ranges would let it come in packs.
 - Followers log and store blocks, and pack them again later.
