@@ -60,6 +60,28 @@ class HostedFailoverTest extends ShardStory {
   }
 
   @Test
+  void aPeerThatReachesANewHomeBeforeTheShardsConnectsOnce() {
+    OpenConversation bobs = federation.user(BOB).open(start(idIn(RIGHT, 0), BOB).id());
+    converge();
+    SimulatedNode old = sharded.leader();
+    Runnable reconnect = deafen(RIGHT, INNER_CHANNEL);
+    old.kill();
+    federation.await(
+        "another leads", () -> sharded.nodes().stream().anyMatch(SimulatedNode::isLeading));
+    type(bobs, "x");
+    federation.runFor(ofMillis(250));
+    long made = connectionsMade();
+    assertThat(made).isPositive();
+
+    reconnect.run();
+    awaitSaved(bobs);
+    federation.runFor(ofSeconds(1));
+
+    assertThat(connectionsMade()).isEqualTo(made);
+    old.restart();
+  }
+
+  @Test
   void itIsToldAllThatABusyPeerHasSubmitted() {
     List<OpenConversation> bobs =
         IntStream.range(0, 40)

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,9 @@ public final class Junction {
   /** A leader that has received what came this long after a submission has probably saved it. */
   private static final long SAVING_NANOS = 300 * MILLI;
 
+  /** The hosted shards' leaders answer a new home well within this, if there are any. */
+  private static final long GATHERING_NANOS = 500 * MILLI;
+
   private final LeaderTerm term;
   private final SignerGate signerGate;
   private final Timekeeper time;
@@ -75,6 +79,10 @@ public final class Junction {
   private final Map<String, Crossing> byPeer = new HashMap<>();
   private final Set<String> loggedMembers = new HashSet<>();
   private final Requests.Kept kept;
+
+  /** The peers that have connected before the hosted shards. Null once those are not waited for. */
+  private @Nullable Set<Link> early = new LinkedHashSet<>();
+
   private long termNumber;
   private long connections;
   private boolean recovered;
@@ -111,10 +119,31 @@ public final class Junction {
     neighbours.map().shards().stream()
         .flatMap(shard -> shard.addresses().stream())
         .forEach(address -> neighbours.inner().send(address, call));
+    term.loop().schedule(GATHERING_NANOS, this::takeEarlyPeers);
     tick();
   }
 
+  /**
+   * Whether packets should wait, as some hosted shards have yet to answer. The busiest peers are
+   * the first to reach a new leader, and their connections would have to start again.
+   */
+  public boolean awaitsShards() {
+    return early != null;
+  }
+
+  private void takeEarlyPeers() {
+    Set<Link> waiting = early;
+    early = null;
+    if (waiting != null) {
+      waiting.forEach(this::connected);
+    }
+  }
+
   public void connected(Link link) {
+    if (early != null) {
+      early.add(link);
+      return;
+    }
     Crossing crossing =
         new Crossing(
             ++connections,
@@ -131,6 +160,9 @@ public final class Junction {
   }
 
   public void disconnected(Link link) {
+    if (early != null) {
+      early.remove(link);
+    }
     Crossing crossing = byPeer.remove(link.peer());
     if (crossing != null) {
       byNumber.remove(crossing.number);
@@ -302,6 +334,7 @@ public final class Junction {
         restart.within(ABSENCE_NANOS);
       } else {
         carryOn(epoch);
+        takeEarlyPeers();
       }
     }
   }

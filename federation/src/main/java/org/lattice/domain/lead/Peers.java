@@ -414,7 +414,8 @@ final class Peers implements Outside, Links.Handler {
   @Override
   public boolean hasRoom(boolean bulk) {
     return term.rounds().hasRoom(bulk)
-        && (junction == null || !recovery.isActive() || junction.hasRoomToRecover());
+        && (junction == null
+            || (!junction.awaitsShards() && (!recovery.isActive() || junction.hasRoomToRecover())));
   }
 
   @Override
