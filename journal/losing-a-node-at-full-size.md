@@ -65,6 +65,14 @@ The second row's slowest were reconnecting, and some handshakes were refused. Ea
 One run had the first half of this, on hosts that took up to 57%. Its waits were **20 to 45 s**, nearly all at one node that lost 57 to 71% of its time. `LeaderPlan` gave that node another home 4 s after the kill, while a node that had recovered held the one place for [slow nodes](a-node-at-half-speed.md). Its cold start had a p99 of up to 5.9 s, and six changes of leader.
 Now no leader moves for evenness in the minute after a busy domain loses a node, or to a node that is robbed more. A node that loses half of its time may also leave beside one that is only resting. None of that has run at full size.
 
+## The giant, on calmer hosts
+
+With all of the first table, the longest `saved` was **6.1 s**, and its p99 1.2 s. `delivered` had a p99 of 4.4 s, and was under 250 ms after 19 s. The cold start's worst second had 1.6 s, with two changes of leader. So both goals are still missed.
+Local keystrokes were back in about a second, and the new home sent 1,441 wants. The slowest waited at the largest peers, and at the home on their way to those.
+
+Its 160 peers made 230 connections. A connection that begins before every hosted shard has answered the new home must start again once they have, and a busy peer's frames are the first to arrive.
+A new home now holds peers' packets until then, for half a second at most. `HostedFailoverTest` shows the double connection and its end, but **this has not been timed**. Those peers also waited for credit 318 times, which we did not take up.
+
 ## Two doubts about the scheduler
 
 Load is now live processor time, so we checked the thresholds that were set for time with work.
