@@ -57,6 +57,9 @@ The first line has more load than the next two, since its rig could not keep up,
 | `kill-6-leader` | 977, 264, 122, 147, 250, 135; the longest wait 1.2 s | Normal within 3 s: met but for one later second |
 | Three four-core nodes in shards, about 35,000 clients, 13,000 keystrokes/s | 3,686, 2,846, 1,832, 814, 171, 118; the longest 4.6 s | 2 s: **missed** |
 | `overload-kill`, `later` | `delivered` 154, `saved` 180; the nodes used 0.98 and 0.78 cores | 150: **missed** |
+| The leader at half speed, on the four two-core nodes, from 10 s after | `delivered` 188, `saved` 172. Told that they had four cores: 486 and 400 | 250: met in one run of two |
+
+In neither half-speed run was the node called slow, since it used only 0.8 of its two cores. So 70% may ask too much, and a real node has not been seen to leave under that rule.
 
 The second row's slowest were reconnecting, and some handshakes were refused. Each survivor was then near its 19,000 sockets, which is our guess at the cause.
 
