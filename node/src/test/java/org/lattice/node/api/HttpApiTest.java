@@ -416,7 +416,12 @@ class HttpApiTest extends ApiFixture {
       {"GET " + pad + "/messages/7?version=0", "", "404", "no message 7"},
       {"DELETE " + first, "", "400", "?version="},
       {"PUT " + pad + "/participants/Bob", "{'role':'editor'}", "400", "name@domain"},
-      {"PUT " + pad + "/participants/x@b.test", "{'role':'boss'}", "400", "owner, editor, contributor or"},
+      {
+        "PUT " + pad + "/participants/x@b.test",
+        "{'role':'boss'}",
+        "400",
+        "owner, editor, contributor or"
+      },
       {"DELETE " + pad + "/participants/" + alice.address(), "", "409", "owner"},
       {"POST conversations", "{'name':'../x'}", "400", "A name is"},
       {"POST conversations", "{'name':'" + id.substring(7) + "'}", "409", "exists already"},
