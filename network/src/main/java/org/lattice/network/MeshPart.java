@@ -198,7 +198,7 @@ final class MeshPart implements Mesh {
     /** Oldest first, and that is the one to send on. */
     private final List<End> open = new ArrayList<>(2);
 
-    /** Null once the first attempt to connect has ended. */
+    /** What waits for a first attempt to connect. Null once that has ended. */
     private @Nullable List<Runnable> early;
 
     private long earlyBytes;
@@ -218,15 +218,22 @@ final class MeshPart implements Mesh {
     }
 
     private List<InetSocketAddress> addresses() {
-      return bothFirst || loop.nanos() - wantedNanos < WANTED_NANOS
-          ? node.addressesOf(Mesh.nodeOf(other))
-          : List.of();
+      return bothFirst || isWanted() ? node.addressesOf(Mesh.nodeOf(other)) : List.of();
+    }
+
+    private boolean isWanted() {
+      return dialing && loop.nanos() - wantedNanos < WANTED_NANOS;
     }
 
     void send(int channel, byte[] message) {
       if (!open.isEmpty()) {
         open.getFirst().link().send(channel, message);
         return;
+      }
+      if (early == null && !bothFirst && !isWanted()) {
+        // Nothing has dialed since the other node went, and it may long be back.
+        early = new ArrayList<>();
+        earlyBytes = 0;
       }
       wantedNanos = loop.nanos();
       if (!dialing && !bothFirst) {

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -75,6 +76,25 @@ class TrunkTest {
     near.one.send(far.one, 1, 4);
 
     assertThat(next(far.one.inbox)).isEqualTo(new Heard(near.one.address, 1));
+  }
+
+  @Test
+  void theFirstMessageToANodeThatCameBackUnnoticedArrives() throws Exception {
+    near.siblings.setTrunkNodes(Set.of());
+    near.one.send(far.one, 1, 4);
+    next(far.one.inbox);
+    far.stop();
+    next(near.one.departures);
+    // A connection that nobody wants is dialed for five seconds.
+    Thread.sleep(Duration.ofSeconds(7));
+    Node back = new Node(1);
+
+    try {
+      near.one.send(back.one, 2, 4);
+      assertThat(next(back.one.inbox)).isEqualTo(new Heard(near.one.address, 2));
+    } finally {
+      back.stop();
+    }
   }
 
   @Test
