@@ -31,6 +31,20 @@ class BackfillBesideTypingTest {
   private final Keystrokes keystrokes = new Keystrokes(federation, ofMillis(2));
 
   @Test
+  void typistsSeldomMeetAQueue() {
+    startTypists();
+    List<OpenConversation> pads = changeMuchWhileAway();
+    long quiet = keystrokes.p99(ofSeconds(10), 10);
+
+    away.forEach(federation::heal);
+    long meanwhile = keystrokes.p99(ofSeconds(44), 10);
+
+    assertThat(haveAll(pads)).isFalse();
+    assertThat(meanwhile).isLessThan(quiet + 35);
+    federation.await("they have caught up", ofSeconds(40), () -> haveAll(pads));
+  }
+
+  @Test
   void onceTheLinksLimitIsKnownTypistsMeetNoQueue() {
     startTypists();
     List<OpenConversation> pads = changeMuchWhileAway();

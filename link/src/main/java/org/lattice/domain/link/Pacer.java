@@ -153,13 +153,13 @@ final class Pacer {
 
   /**
    * What was just sent is bulk, which gives way to anyone who types. The rate then looks for the
-   * link's limit slowly. While that is known, the link idles for as long again as {@code
+   * link's limit slowly. While that is known, the link idles for 1.5 times as long as {@code
    * spareBytes} take, so the rate neither grows nor meets a queue. See journal/bundles.md.
    */
   void giveWay(long spareBytes, long now) {
     givesWay = live.bytesPerSecond(now) > TYPING_BYTES_PER_SECOND;
     if (givesWay && limit.holds(now)) {
-      readyNanos += cost(spareBytes);
+      readyNanos += cost(spareBytes * 3 / 2);
     }
   }
 
