@@ -18,10 +18,14 @@ import org.lattice.protocol.proto.ExportProto;
 class OperationsTest extends OperationsFixture {
   /** On a busy machine a node is rightly called slow, for minutes. No other problem may show. */
   private static String statusOnceWell(int node) {
-    return await()
-        .atMost(User.PATIENCE)
-        .until(() -> on(node, "status"), OperationsTest::isWell)
-        .output();
+    Run status =
+        await()
+            .atMost(User.PATIENCE)
+            .until(
+                () -> on(node, "status"),
+                run -> isWell(run) || !run.output().contains(" is slow, "));
+    assertThat(isWell(status)).as(status.output()).isTrue();
+    return status.output();
   }
 
   private static boolean isWell(Run status) {
