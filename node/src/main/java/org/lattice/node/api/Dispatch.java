@@ -1,6 +1,5 @@
 package org.lattice.node.api;
 
-import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +16,8 @@ import org.lattice.node.shards.ShardLoops;
 
 /**
  * Passes each call, whole, to the shard of its conversation. Calls about an account stay with the
- * root, but for its lists, which any other shard of this node gathers. See
- * journal/calls-across-shards.md.
+ * root, which gathers what they need of the others. A node without the root gathers lists at a
+ * shard of its own. See journal/calls-across-shards.md.
  */
 final class Dispatch {
   /** A copy of 0.5.0 would seek a walk's earlier pages only at the root. */
@@ -52,7 +51,9 @@ final class Dispatch {
       // Passed on, every stream of the domain would lie on the root's three nodes.
       return inboxes.admit(request.bearer(), root.loop());
     }
-    if (errand.route().reads() && LISTS.contains(errand.route().path())) {
+    if (errand.route().reads()
+        && LISTS.contains(errand.route().path())
+        && loops.shards().copy(ShardMap.ROOT) == null) {
       return gatherHere(errand);
     }
     requireCopy(ShardMap.ROOT);
@@ -66,36 +67,24 @@ final class Dispatch {
     return UserApi.serve(root, errand);
   }
 
-  /** Every page asks for these. The root's loop has every call to pass on, and is a home too. */
+  /** Every page asks for these, which would fill the root's three loops. */
   private CompletableFuture<Response> gatherHere(Errand errand) {
-    List<Shards.Copy> copies =
-        loops.shards().copies().stream().filter(copy -> copy.shard() != ShardMap.ROOT).toList();
+    List<Shards.Copy> copies = loops.shards().copies();
     if (copies.isEmpty()) {
-      return atRoot(errand);
+      throw new NoCopyException(ShardMap.ROOT);
     }
     int chosen = Math.floorMod(errand.request().bearer().hashCode(), copies.size());
-    return loops
-        .at(
-            copies.get(chosen).shard(),
-            copy -> {
-              Services services = copy.domain().services();
-              if (services == null
-                  || !copy.domain().logStatus().serving()
-                  || services.ledger().format() < FORMAT_WITH_LISTS_ANYWHERE) {
-                throw new NoCopyException(ShardMap.ROOT);
-              }
-              return UserApi.serve(serverOf(copy), errand);
-            })
-        .exceptionallyCompose(
-            failure ->
-                Throwables.getRootCause(failure) instanceof NoCopyException
-                    ? atRoot(errand)
-                    : CompletableFuture.failedFuture(failure));
-  }
-
-  private CompletableFuture<Response> atRoot(Errand errand) {
-    requireCopy(ShardMap.ROOT);
-    return UserApi.serve(root, errand);
+    return loops.at(
+        copies.get(chosen).shard(),
+        copy -> {
+          Services services = copy.domain().services();
+          if (services == null
+              || !copy.domain().logStatus().serving()
+              || services.ledger().format() < FORMAT_WITH_LISTS_ANYWHERE) {
+            throw new NoCopyException(ShardMap.ROOT);
+          }
+          return UserApi.serve(serverOf(copy), errand);
+        });
   }
 
   private CompletableFuture<Response> create(String id, Errand errand) {
