@@ -121,3 +121,8 @@ A quarter took 104 s, in a run that was spoilt as below. The waits that remain a
 - Returning typists' backlogs cost what they did.
 - A history that lacks over 8,192 versions is wanted, since it would gain only one bundle in a round trip. Requests for ranges would let it come in packs.
 - Followers log and store blocks, and pack them again later.
+
+## Two fifths of a thin link
+
+While the link's limit is known, bundles left it idle for as long as they used it. `BackfillBesideTypingTest` then passed or failed with any change of timing: typists' p99 rose by 18, 10, 14 and 10 ms over four seeds, against its limit of 15.
+Idling for 1.5 times as long gave 8, 8, 10 and 4, and the catch-up still ended in time. By arithmetic it takes a quarter longer on a link that is its limit.

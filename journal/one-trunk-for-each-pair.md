@@ -56,3 +56,8 @@ The product also has the homes' notes on the trunk. It has kept every promise in
 - A large document now holds up other shards' keystrokes to that node too, for as long as its window of 2 MiB takes.
 - A lost connection ends all tunnels and inner sessions between two nodes, as a lost node always did.
 - With two cores the trunk runs on the socket thread, behind its clients.
+
+## The first message after a restart
+
+A part dials another only while it has lately had something to send, and kept messages only for its very first attempt. So the first call that was passed to a restarted node lost its first packet, and got a 503 a second later.
+That probably failed `ForwardedHttpApiTest` once, after a case that kills a node; three more runs did not show it. `TrunkTest` has the story, which failed before messages were kept for each fresh attempt.
