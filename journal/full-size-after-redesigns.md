@@ -168,7 +168,7 @@ Twelve homes in place of six were meant to cool their leaders. On those hosts we
 | backfill | 81.1 / 93.1 | 101 / 186 | 102 / 197 | 108 / 209 | 328.5 s, 445.5 s, 454.1 s | 5.94 | 4.51 + 1.39 (0.98) | 0.45, 2.41, 3.69 | 0.6 / 2.1 | 61.3 relay to the follower, with repairs; 45.0 relay to the host, with repairs |
 | after | 81.1 / 93.1 | 98.7 / 150 | 97.9 / 165 | 100 / 154 |  | 5.77 | 4.09 + 1.46 (2.15) | 0.49, 2.01, 4.19 | 0.6 / 1.6 | 58.3 relay to the follower, with repairs; 44.8 relay to the host, with repairs |
 
-| | This run | 0.2.0, all domains real | Goal |
+| | This run | The last whole run, of an earlier release | Goal |
 |---|---|---|---|
 | Live typists, p99 | 186 ms | 364 | 150 |
 | Returning typists; their readers | 146; 159 ms | 3.6 s | 1 s |
