@@ -63,11 +63,14 @@ public final class Tracing {
     }
   }
 
-  /** A peer's packet is taken up. {@code segments} are those of it that could be read. */
+  /**
+   * A peer's packet is taken up. {@code segments} are those of it that could be read. Nobody waits
+   * for what comes in packs, and a backfill's marks would outnumber all others.
+   */
   public static void taken(
       Loop loop, PacketOrBuilder packet, List<Segment> segments, String peer, long arrivedNanos) {
     Trace trace = loop.meters().trace();
-    if (trace.isOn()) {
+    if (trace.isOn() && packet.getPacksCount() == 0) {
       LongConsumer mark =
           id -> {
             trace.markAt(Probe.ARRIVED, id, Sampling.subject(peer), arrivedNanos);

@@ -200,7 +200,7 @@ public class Appender {
       command = encode(received, verified, term.ledger().domain(), time);
     }
     time.reserve();
-    if (term.loop().meters().trace().isOn()) {
+    if (hurried && term.loop().meters().trace().isOn()) {
       segment.entries().forEach(entry -> term.rounds().traced().add(Tracing.id(entry.delta())));
     }
     term.rounds().addEncoded(command, hurried);

@@ -67,7 +67,7 @@ final class Processes {
     }
     Supplier<Plan> plan = Suppliers.memoize(() -> new Plan(run.scenario()));
     for (int process : placesIn(inventory.standIns())) {
-      addStandIns(process, Workloads.of(plan.get()));
+      addStandIns(process, plan.get());
     }
     for (int shard : placesIn(inventory.shards())) {
       addShard(shard);
@@ -125,12 +125,14 @@ final class Processes {
         StandardOpenOption.APPEND);
   }
 
-  private void addStandIns(int index, double[] workloads) throws IOException, ConfigException {
+  private void addStandIns(int index, Plan plan) throws IOException, ConfigException {
     String name = "stand-ins-" + index;
     Scenario.Domains domains = run.scenario().domains();
     var configs = new ArrayList<StandInMain.StandIn>();
     var admins = new ArrayList<AdminClient>();
-    for (int domain : run.inventory().standInsOf(index, domains)) {
+    double[] workloads = Workloads.of(plan);
+    List<Integer> own = run.inventory().standInsOf(index, domains);
+    for (int domain : own) {
       Path config = copied(deployment.nodeConfig(Naming.domain(domain), 0));
       int cores = isBusy(domain) ? BUSY_STAND_IN_CORES : 1;
       configs.add(new StandInMain.StandIn(config, cores, workloads[domain]));
@@ -141,7 +143,7 @@ final class Processes {
             .write(Files.createDirectory(machine.work().resolve(name)));
     var flags =
         new ArrayList<>(
-            ToolJvm.forStandIns(run, configs.size(), memoryShare(run.inventory().standIns())));
+            ToolJvm.forStandIns(run, plan, own, memoryShare(run.inventory().standIns())));
     flags.addAll(flags(name, machine.options().standInFlags));
     standIns.add(
         new StandIns(new Child(name, ManagedProcess.tool(StandInMain.class, file, flags)), admins));

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.plan.Plan;
 import org.lattice.node.launch.JvmOptions;
@@ -38,12 +39,23 @@ final class ToolJvm {
 
   private static final double STAND_IN_MIB_PER_ACTION_A_SECOND = 0.125;
 
+  /** A copy that has just changed takes about 2.7 KB. The rest is for garbage. */
+  private static final double MIB_PER_COPY = 0.006;
+
   private ToolJvm() {}
 
-  static List<String> forStandIns(RunFolder run, int domains, double memoryShare) {
+  static List<String> forStandIns(
+      RunFolder run, Plan plan, List<Integer> domains, double memoryShare) {
+    Set<Integer> own = Set.copyOf(domains);
+    long copies =
+        plan.conversations().stream()
+            .mapToLong(
+                conversation -> conversation.members().stream().filter(own::contains).count())
+            .sum();
     double actions = run.scenario().actionsPerSecond() / run.inventory().standIns().size();
     long wantedMib =
-        Math.min(domains * MIB_PER_STAND_IN, MOST_MIB_FOR_STAND_INS)
+        Math.min(domains.size() * MIB_PER_STAND_IN, MOST_MIB_FOR_STAND_INS)
+            + (long) (copies * MIB_PER_COPY)
             + (long) (actions * STAND_IN_MIB_PER_ACTION_A_SECOND);
     var flags = new ArrayList<>(flags(wantedMib, memoryShare));
     flags.addAll(JvmOptions.inherited());
