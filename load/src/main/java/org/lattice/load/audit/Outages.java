@@ -2,6 +2,7 @@ package org.lattice.load.audit;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.lattice.load.plan.ConversationPlan;
@@ -47,7 +48,7 @@ final class Outages {
   private void add(int phase, Fault.OfDomains fault, Class<? extends Fault.OfDomains> cure) {
     boolean linkOnly = fault instanceof Fault.LinkDown;
     if (fault instanceof Fault.Hit hit
-        && (hit.blow() == Blow.CUT || hit.blow() == Blow.HALF_SPEED)) {
+        && EnumSet.of(Blow.CUT, Blow.HALF_SPEED, Blow.STEP_DOWN).contains(hit.blow())) {
       return; // A slow domain still answers, as does a domain of one node that is cut.
     }
     for (int domain : ConversationPlan.domainsOf(scenario, fault.target()).stream().toArray()) {

@@ -109,6 +109,7 @@ final class Node {
       case STOP -> stop();
       case STARVE -> starvation = Starvation.severe(local.process());
       case HALF_SPEED -> starvation = Starvation.byHalf(local.process());
+      case STEP_DOWN -> local.admin().stepDown();
       case UPGRADE, GO_BACK -> {
         stop();
         local.process().runAs(blow == Fault.Blow.UPGRADE ? List.of() : earlierRelease);

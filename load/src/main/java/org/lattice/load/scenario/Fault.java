@@ -35,6 +35,7 @@ public sealed interface Fault {
     STOP,
     STARVE,
     HALF_SPEED,
+    STEP_DOWN,
     UPGRADE,
     GO_BACK,
     FINISH_UPGRADE

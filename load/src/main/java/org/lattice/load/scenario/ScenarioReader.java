@@ -32,6 +32,7 @@ public final class ScenarioReader {
     STOP,
     STARVE,
     HALF_SPEED,
+    STEP_DOWN,
     UPGRADE,
     GO_BACK,
     FINISH_UPGRADE,
@@ -226,6 +227,7 @@ public final class ScenarioReader {
       case STOP -> hit(Blow.STOP, fields);
       case STARVE -> hit(Blow.STARVE, fields);
       case HALF_SPEED -> hit(Blow.HALF_SPEED, fields);
+      case STEP_DOWN -> hit(Blow.STEP_DOWN, fields);
       case UPGRADE -> hit(Blow.UPGRADE, fields);
       case GO_BACK -> hit(Blow.GO_BACK, fields);
       case FINISH_UPGRADE ->
