@@ -18,6 +18,8 @@ import org.lattice.domain.shard.Handicap;
 import org.lattice.domain.shard.Roll;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this node is <i>slow</i>: kept from running much of the time, while most others
@@ -25,6 +27,8 @@ import org.lattice.platform.Loop;
  * on the root's loop. See journal/slow-nodes.md.
  */
 public final class Slowness {
+  private static final Logger LOG = LoggerFactory.getLogger(Slowness.class);
+
   private static final double SLOW_SHARE = 0.3;
   private static final double WELL_SHARE = 0.1;
 
@@ -115,6 +119,10 @@ public final class Slowness {
     }
     if (slow != (wellFromNanos - now > 0)) {
       slow = !slow;
+      LOG.info(
+          "This node is {}: it is kept from running {}% of the time",
+          slow ? "slow, and gives its work away" : "no longer slow",
+          Math.round(100 * Math.max(absent.getAsDouble(), stalls.share())));
       owner.reportsChanged();
     }
     if (slow) {

@@ -120,7 +120,9 @@ final class Election {
       alarm.after(Timing.STAGGER);
       return;
     }
-    if (campaigning && !answered) {
+    if (!campaigning) {
+      scope.meters().counter("campaigns", "Begun because no leader was heard.").add(1);
+    } else if (!answered) {
       unanswered.run();
     }
     core.campaign();

@@ -186,6 +186,7 @@ public final class Member {
 
   public void resign() {
     if (leadership != null) {
+      scope.meters().counter("resignations", "Of leaders that named no successor.").add(1);
       leadership.hurry();
       giveUpLeading(Resigned.getDefaultInstance());
     }
@@ -199,6 +200,7 @@ public final class Member {
     leadership.hurry();
     boolean fit = leadership.feed(successor).couldTakeOver();
     if (fit) {
+      scope.meters().counter("hand_overs", "Of a shard, to a chosen successor.").add(1);
       giveUpLeading(Resigned.newBuilder().setSuccessor(successor).build());
     }
     return fit;

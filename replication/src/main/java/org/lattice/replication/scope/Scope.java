@@ -20,6 +20,7 @@ import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Timers;
 import org.lattice.platform.Worker;
+import org.lattice.platform.meter.Meters;
 import org.lattice.replication.proto.ReplicationProto.Envelope;
 import org.lattice.replication.proto.ReplicationProto.Superseded;
 import org.lattice.replication.proto.ReplicationProto.Vouched;
@@ -229,6 +230,10 @@ public final class Scope implements Timers {
 
   public Storage storage() {
     return world.storage;
+  }
+
+  public Meters meters() {
+    return world.loop.meters();
   }
 
   public Load newLoad() {
