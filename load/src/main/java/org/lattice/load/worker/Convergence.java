@@ -27,6 +27,9 @@ final class Convergence implements AutoCloseable {
   private static final long POLL_MILLIS = 25;
   private static final long MAX_POLL_MILLIS = 1000;
 
+  /** A pause may be this fraction of the wait so far, and makes that look as much longer. */
+  private static final int PAUSES_PER_WAIT = 32;
+
   /** A worker that shook hands with 200 domains at once held up its typists for over a second. */
   private static final int CONNECTING_AT_ONCE = 2;
 
@@ -105,7 +108,8 @@ final class Convergence implements AutoCloseable {
   private void poll(int domain, List<AdminClient> nodes, ArrayDeque<Target> queue)
       throws InterruptedException {
     // Every worker polls every domain, so each asks less often the more of them there are.
-    long pauseMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * context.share().workers());
+    long leastMillis = Math.min(MAX_POLL_MILLIS, POLL_MILLIS * context.share().workers());
+    long startMicros = context.clock().micros();
     int node = ThreadLocalRandom.current().nextInt(nodes.size());
     connect(nodes.get(node));
     int size = FEW;
@@ -128,7 +132,8 @@ final class Convergence implements AutoCloseable {
         size = Math.min(4 * size, Admin.MAX_BATCH);
       } else {
         size = FEW;
-        Thread.sleep(pauseMillis);
+        long waitedMillis = (context.clock().micros() - startMicros) / 1000;
+        Thread.sleep(Math.clamp(waitedMillis / PAUSES_PER_WAIT, leastMillis, MAX_POLL_MILLIS));
       }
     }
   }
