@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * <p>These add up to an update's deadline. One that crosses the relay waits only for turns and for
  * its two rounds: about 20 ms. A local one also waits for a tunnel and its write: about 50. One for
- * an audience of thousands waits about 150. See journal/one-scheduler.md.
+ * an audience of thousands waits about 90. See journal/one-scheduler.md.
  */
 public enum Slack {
   /** From the start of one turn of a loop to the next, so that nobody has to wake it. */
@@ -30,7 +30,7 @@ public enum Slack {
   CROWD_WRITE(15),
 
   /** The same for over a thousand. */
-  AUDIENCE_WRITE(125);
+  AUDIENCE_WRITE(60);
 
   private final long mostNanos;
 
