@@ -46,6 +46,8 @@ public final class Agenda {
   /** The processor time of all work that was not live. */
   private long deferredNanos;
 
+  private long backgroundNanos;
+
   public Agenda(Loop loop) {
     this.loop = loop;
     for (Rank rank : Rank.values()) {
@@ -70,6 +72,11 @@ public final class Agenda {
 
   public Thrift thrift() {
     return thrift;
+  }
+
+  /** For how long in all the loop has been busy with {@link Rank#BACKGROUND}. */
+  public long backgroundNanos() {
+    return backgroundNanos;
   }
 
   private Line line(Rank rank) {
@@ -101,7 +108,9 @@ public final class Agenda {
       double idleShare = FULL_SHARE - thrift.liveShare();
       long since = loop.processorNanos();
       awaited.serveAndRest(idleShare);
+      long start = loop.nanos();
       background.serveAndRest(awaited.steps.isEmpty() ? idleShare : 0);
+      backgroundNanos += loop.nanos() - start;
       deferredNanos += loop.processorNanos() - since;
     }
     dueNanos = loop.nanos();

@@ -1,102 +1,68 @@
 package org.lattice.domain.schedule;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
-import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import org.lattice.protocol.Protocols;
 
 /**
- * The gathering time that {@link Pressure} asks for. A stall's queue drains by itself, so it rises
- * only for one that lasts. It falls quickly, except below a level at which a queue has lately come
- * back.
+ * The gathering time that {@link Pressure} asks for: the queue that stands now, and a memory of
+ * what it took to shorten earlier ones. The memory grows only while live work fills the loop, since
+ * gathering cures nothing else, and goes as soon as the loop has room. See
+ * journal/gathering-in-proportion.md.
  */
 final class GatherLevel {
-  private static final long STANDING_NANOS = 50 * MILLI;
+  private static final long LONGEST_NANOS = Protocols.LONGEST_GATHER_MILLIS * MILLI;
 
-  /**
-   * Gathering delays typists by more than this, so a shorter queue is no reason to begin. Credit
-   * keeps the queue of an overloaded node near 200 ms, which must be.
-   */
-  private static final long FIRST_STANDING_NANOS = 100 * MILLI;
+  /** A person's keys are about this far apart, so a shorter time delays them and joins none. */
+  private static final long SHORTEST_NANOS = 200 * MILLI;
 
-  /** A queue lasts once it has stood for this much longer than it has been gone. */
-  private static final long LASTING_NANOS = 300 * MILLI;
+  /** A full loop may keep such a queue. It costs less than the shortest gathering. */
+  private static final long BEARABLE_NANOS = 100 * MILLI;
+
+  /** The same once typists gather anyway. */
+  private static final long AIMED_NANOS = 50 * MILLI;
 
   /** One longer gap between samples is itself a stall. Several in a row are a slow loop. */
   private static final long LONGEST_SAMPLE_NANOS = 50 * MILLI;
 
-  /** Gathering takes about this long to thin out what arrives. */
-  private static final long FELT_NANOS = 300 * MILLI;
+  /** Of the queue's excess, each second. Typists answer half a second late, so more would swing. */
+  private static final double REMEMBERED = 1.5;
 
-  /** A queue that is back within this time has the same cause. */
-  private static final long RELAPSE_NANOS = 4 * SECOND;
+  /** Of the time by which the loop is short of full. */
+  private static final double FORGOTTEN = 3;
 
-  private static final int QUICK_FALL_FRACTION = 16;
-  private static final double IDLE_SHARE = 0.5;
-  private static final double EASY_SHARE = 0.65;
   private static final double FULL_SHARE = 0.85;
 
   private int millis;
-  private int neededMillis;
+  private long standingNanos;
+  private long memoryNanos;
   private long sampledNanos;
   private long lastGapNanos;
-  private long lastedNanos;
-  private long stoodNanos;
-  private long doubledNanos;
-  private long excusedNanos;
 
   GatherLevel(long now) {
     this.sampledNanos = now;
-    this.excusedNanos = now;
-    this.stoodNanos = now - RELAPSE_NANOS;
   }
 
   int millis() {
     return millis;
   }
 
-  /** Queues in the next seconds have a cause that passes, and say nothing of the level needed. */
-  void excuse(long now) {
-    excusedNanos = now + RELAPSE_NANOS;
-  }
-
   /**
-   * @param queueNanos the wait that two samples in a row have shown
-   * @param share how busy the loop is
+   * @param share how busy the loop is, without its background work
    */
   void sample(long queueNanos, double share, long now) {
-    boolean calm = millis == 0 && now - stoodNanos >= RELAPSE_NANOS;
-    boolean stands = queueNanos >= (calm ? FIRST_STANDING_NANOS : STANDING_NANOS);
     long passed = Math.min(now - sampledNanos, Math.max(LONGEST_SAMPLE_NANOS, lastGapNanos));
-    lastGapNanos = stands ? now - sampledNanos : 0;
+    lastGapNanos = queueNanos >= AIMED_NANOS ? now - sampledNanos : 0;
     sampledNanos = now;
-    lastedNanos = Math.clamp(lastedNanos + (stands ? passed : -passed), 0, 2 * LASTING_NANOS);
-    if (stands && lastedNanos >= LASTING_NANOS) {
-      rise(queueNanos, now);
-    } else if (!stands) {
-      int step = share < IDLE_SHARE ? 25 : share < EASY_SHARE ? 8 : share < FULL_SHARE ? 3 : 1;
-      int quick = millis > neededMillis ? 2 + (millis - neededMillis) / QUICK_FALL_FRACTION : 0;
-      millis = Math.max(0, millis - Math.max(step, quick));
-      neededMillis = Math.min(neededMillis, millis);
-    }
-  }
-
-  private void rise(long queueNanos, long now) {
-    long calm = now - stoodNanos;
-    stoodNanos = now;
-    if (calm >= FELT_NANOS) {
-      neededMillis = calm < RELAPSE_NANOS ? bounded(2L * millis + STANDING_NANOS / MILLI) : 0;
-      doubledNanos = now;
-    } else if (now - doubledNanos >= FELT_NANOS) {
-      neededMillis = millis;
-      millis = bounded(2L * millis);
-      doubledNanos = now;
-    }
-    millis = Math.max(Math.max(millis, neededMillis), bounded(2 * queueNanos / MILLI));
-    neededMillis = now - excusedNanos < 0 ? 0 : neededMillis;
-  }
-
-  private static int bounded(long millis) {
-    return Math.clamp(millis, 0, Protocols.LONGEST_GATHER_MILLIS);
+    // Overload ages a queue no faster than the clock. One that leaps is a stall's, and drains.
+    standingNanos = Math.min(queueNanos, Math.min(standingNanos + passed, LONGEST_NANOS));
+    double excess = (standingNanos - (millis > 0 ? AIMED_NANOS : BEARABLE_NANOS)) / 1e9;
+    double growth =
+        share >= FULL_SHARE
+            ? REMEMBERED * excess
+            : REMEMBERED * Math.min(excess, 0) - FORGOTTEN * (FULL_SHARE - share);
+    memoryNanos = Math.clamp(memoryNanos + (long) (growth * passed), 0, LONGEST_NANOS);
+    long nanos = Math.min(standingNanos + memoryNanos, LONGEST_NANOS);
+    millis = nanos < SHORTEST_NANOS ? 0 : (int) (nanos / MILLI);
   }
 }

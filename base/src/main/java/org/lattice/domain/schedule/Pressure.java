@@ -24,13 +24,13 @@ public final class Pressure {
 
   private final Loop loop;
   private final Load load;
+  private final Load foreground;
   private final LongSupplier queueNanos;
   private final Executor throughLog;
   private final IntConsumer sampled;
   private final Alarm alarm;
   private final GatherLevel level;
   private long sampledBusyNanos;
-  private long lastWaitNanos;
   private boolean probing;
   private long probeSentNanos;
   private long probeNanos;
@@ -43,6 +43,7 @@ public final class Pressure {
   public Pressure(Loop loop, LongSupplier queueNanos, Executor throughLog, IntConsumer sampled) {
     this.loop = loop;
     this.load = new Load(loop);
+    this.foreground = new Load(loop, () -> loop.busyNanos() - loop.agenda().backgroundNanos());
     this.level = new GatherLevel(loop.nanos());
     this.queueNanos = queueNanos;
     this.throughLog = throughLog;
@@ -55,11 +56,6 @@ public final class Pressure {
     return level.millis();
   }
 
-  /** A new leader has a backlog and cold code, for a moment. */
-  public void beganToLead() {
-    level.excuse(loop.nanos());
-  }
-
   private void sample() {
     double share = load.share();
     // The average takes a third of a second to show a surge.
@@ -68,10 +64,9 @@ public final class Pressure {
             || loop.busyNanos() - sampledBusyNanos >= WATCHFUL_SHARE * IDLE_SAMPLE_NANOS;
     sampledBusyNanos = loop.busyNanos();
     long wait = watchful ? Math.max(queueNanos.getAsLong(), probe()) : 0;
-    long standing = Math.min(wait, lastWaitNanos);
-    lastWaitNanos = wait;
+    probeNanos = watchful ? probeNanos : 0;
     int before = level.millis();
-    level.sample(standing, share, loop.nanos());
+    level.sample(wait, foreground.share(), loop.nanos());
     int gatherMillis = level.millis();
     if (before + gatherMillis > 0) {
       loop.meters().queue("gather_ms").holds(gatherMillis);
@@ -82,7 +77,7 @@ public final class Pressure {
 
   private long probe() {
     if (probing) {
-      return loop.nanos() - probeSentNanos;
+      return Math.max(probeNanos, loop.nanos() - probeSentNanos);
     }
     probing = true;
     probeSentNanos = loop.nanos();

@@ -8,88 +8,83 @@ import org.lattice.protocol.Protocols;
 
 class GatherLevelTest {
   private static final int SAMPLE_MILLIS = 25;
+  private static final double FULL = 0.95;
 
   private final GatherLevel level = new GatherLevel(0);
   private long now;
+  private int highest;
 
   @Test
-  void aFullLoopWithoutAQueueAsksForNothing() {
-    pass(5000, 20);
-    assertThat(level.millis()).isZero();
+  void aQueueThatCostsLessThanGatheringAsksForNothing() {
+    pass(60_000, 90, FULL);
+    assertThat(highest).isZero();
   }
 
   @Test
   void stallsThatDrainByThemselvesAskForNothing() {
     for (int i = 0; i < 10; i++) {
-      pass(200, 150);
-      assertThat(level.millis()).isZero();
-      pass(500, 0);
+      now += 400 * MILLI;
+      pass(125, 400, FULL);
+      pass(500, 0, FULL);
     }
+    assertThat(highest).isZero();
   }
 
   @Test
-  void oneLongStallIsSoonForgottenThoughTheLoopStaysFull() {
-    pass(400, 150);
-    assertThat(level.millis()).isEqualTo(300);
-    pass(1000, 0);
+  void aWaitThatAFullLoopDoesNotCauseIsNeverExceeded() {
+    pass(10_000, 150, 0.7);
+    assertThat(highest).isZero();
+    pass(10_000, 300, 0.7);
+    assertThat(highest).isEqualTo(300);
+    pass(25, 0, 0.7);
     assertThat(level.millis()).isZero();
+  }
+
+  @Test
+  void aShortSpellAsksForLittleAndIsForgottenAtOnce() {
+    pass(1000, 150, FULL);
+    assertThat(highest).isBetween(200, 250);
+    pass(25, 0, FULL);
+    assertThat(level.millis()).isZero();
+  }
+
+  @Test
+  void aSurgeRaisesItToTheLimitWithinASecond() {
+    for (int queue = 0; queue < 500; queue += 15) {
+      pass(25, queue, FULL);
+    }
+    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
   }
 
   @Test
   void aLoopTooSlowToSampleOftenStillRaisesItSoon() {
-    level.sample(200 * MILLI, 0.95, 200 * MILLI);
-    level.sample(200 * MILLI, 0.95, 400 * MILLI);
+    level.sample(200 * MILLI, FULL, 200 * MILLI);
     assertThat(level.millis()).isZero();
-    level.sample(200 * MILLI, 0.95, 600 * MILLI);
-    assertThat(level.millis()).isEqualTo(400);
+    level.sample(200 * MILLI, FULL, 400 * MILLI);
+    assertThat(level.millis()).isGreaterThanOrEqualTo(200);
   }
 
+  /** Credit keeps the rest of the queue at the senders. */
   @Test
-  void aQueueThatCostsLessThanGatheringAsksForNothing() {
-    pass(5000, 90);
-    assertThat(level.millis()).isZero();
-  }
-
-  @Test
-  void aQueueThatStaysRaisesItToTheLimit() {
-    pass(1500, 100);
+  void aShortQueueThatStaysOnAFullLoopRaisesItToTheLimit() {
+    pass(2500, 200, FULL);
     assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
   }
 
   @Test
-  void onceBegunAShortQueueThatStaysRaisesItToTheLimit() {
-    pass(300, 150);
-    pass(1200, 60);
-    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
-  }
-
-  @Test
-  void itFallsSlowlyOnceAQueueHasComeBack() {
-    pass(400, 150);
-    pass(400, 0);
-    int tooLow = level.millis();
-    pass(350, 60);
-    pass(2000, 0);
-    assertThat(level.millis()).isGreaterThan(tooLow);
-  }
-
-  @Test
-  void aNewLeadersBacklogIsSoonForgottenThoughItCameBack() {
-    level.excuse(now);
-    pass(1500, 400);
-    pass(400, 0);
-    pass(600, 200);
-    assertThat(level.millis()).isEqualTo(Protocols.LONGEST_GATHER_MILLIS);
-
-    pass(1500, 0);
-
+  void itStaysWhileTheLoopIsFullAndGoesOnceThatHasRoom() {
+    pass(5000, 300, FULL);
+    pass(2000, 20, FULL);
+    assertThat(level.millis()).isGreaterThan(600);
+    pass(500, 0, 0.5);
     assertThat(level.millis()).isZero();
   }
 
-  private void pass(int millis, int queueMillis) {
+  private void pass(int millis, int queueMillis, double share) {
     for (int i = 0; i < millis / SAMPLE_MILLIS; i++) {
       now += SAMPLE_MILLIS * MILLI;
-      level.sample(queueMillis * MILLI, 0.95, now);
+      level.sample(queueMillis * MILLI, share, now);
+      highest = Math.max(highest, level.millis());
     }
   }
 }

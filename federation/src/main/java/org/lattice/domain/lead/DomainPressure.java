@@ -34,10 +34,6 @@ final class DomainPressure {
     }
   }
 
-  void beganToLead() {
-    own.beganToLead();
-  }
-
   int gatherMillis() {
     int millis = own.gatherMillis();
     if (!siblings.isEmpty()) {

@@ -445,7 +445,6 @@ public final class Leadership implements Ledger.Listener {
   private void lead() {
     leader = new Leader(settings, environment, ledger, this::broadcast, pressure::gatherMillis);
     leader.start(term, health);
-    pressure.beganToLead();
     for (Listener listener : listeners) {
       listener.leading(leader);
     }
