@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's scheduler, for all the shards and sockets that share it. It does queued work in short
@@ -46,7 +47,11 @@ public final class Agenda {
   /** The processor time of all work that was not live. */
   private long deferredNanos;
 
-  private long backgroundNanos;
+  /** The same by the clock. */
+  private long deferredBusyNanos;
+
+  /** Made on the loop, whose clock it reads. */
+  private @Nullable Load liveLoad;
 
   public Agenda(Loop loop) {
     this.loop = loop;
@@ -74,9 +79,15 @@ public final class Agenda {
     return thrift;
   }
 
-  /** For how long in all the loop has been busy with {@link Rank#BACKGROUND}. */
-  public long backgroundNanos() {
-    return backgroundNanos;
+  /**
+   * How much of the time live work has lately kept the loop busy, from 0 to 1. Waiting for a core
+   * counts, so the background gives way when the node's cores are short.
+   */
+  public double occupancy() {
+    if (liveLoad == null) {
+      liveLoad = new Load(loop, () -> loop.busyNanos() - deferredBusyNanos);
+    }
+    return liveLoad.share();
   }
 
   private Line line(Rank rank) {
@@ -105,12 +116,11 @@ public final class Agenda {
   /** After the turn's writes, so that none waits for it, and their time earns no longer slice. */
   private void serveTheRest() {
     if (awaited.isDue() || background.isDue()) {
-      double idleShare = FULL_SHARE - thrift.liveShare();
-      long since = loop.processorNanos();
-      awaited.serveAndRest(idleShare);
       long start = loop.nanos();
-      background.serveAndRest(awaited.steps.isEmpty() ? idleShare : 0);
-      backgroundNanos += loop.nanos() - start;
+      long since = loop.processorNanos();
+      awaited.serveAndRest(FULL_SHARE - thrift.liveShare());
+      background.serveAndRest(awaited.steps.isEmpty() ? FULL_SHARE - occupancy() : 0);
+      deferredBusyNanos += loop.nanos() - start;
       deferredNanos += loop.processorNanos() - since;
     }
     dueNanos = loop.nanos();

@@ -44,6 +44,16 @@ final class AgendaTest {
   }
 
   @Test
+  void backgroundWorkGivesWayWhileLiveWorkWaitsForACore() {
+    loop.every(ofMillis(2), () -> loop.spend(STEP.multipliedBy(2)));
+    loop.every(ofMillis(2), () -> loop.waitForACore(STEP.multipliedBy(5)));
+    AtomicLong steps = new AtomicLong();
+    keepWorking(Rank.BACKGROUND, steps);
+
+    assertThat(shareOf(steps)).isCloseTo(0.1, within(0.04));
+  }
+
+  @Test
   void backgroundWorkLeavesIdleTimeToWorkThatIsAwaited() {
     keepWorking(Rank.AWAITED, new AtomicLong());
     AtomicLong steps = new AtomicLong();

@@ -19,6 +19,7 @@ final class CostlyLoop implements Loop {
   private final Agenda agenda = new Agenda(this);
   private final Meters meters = new Meters(this::nanos);
   private long nanos;
+  private long busyNanos;
   private long processorNanos;
   private long scheduled;
 
@@ -35,6 +36,7 @@ final class CostlyLoop implements Loop {
 
   void waitForACore(Duration time) {
     nanos += time.toNanos();
+    busyNanos += time.toNanos();
   }
 
   /** Input arrives at a steady pace, however late the last was handled. */
@@ -72,6 +74,11 @@ final class CostlyLoop implements Loop {
   @Override
   public long wallMillis() {
     return nanos / 1_000_000;
+  }
+
+  @Override
+  public long busyNanos() {
+    return busyNanos;
   }
 
   @Override

@@ -48,7 +48,7 @@ final class GatherLevel {
   }
 
   /**
-   * @param share how busy the loop is, without its background work
+   * @param share how busy live work keeps the loop
    */
   void sample(long queueNanos, double share, long now) {
     long passed = Math.min(now - sampledNanos, Math.max(LONGEST_SAMPLE_NANOS, lastGapNanos));

@@ -1,6 +1,7 @@
 package org.lattice.domain.schedule;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
@@ -8,6 +9,8 @@ import java.util.function.LongSupplier;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Load;
 import org.lattice.platform.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How far a node is past its capacity, as the time for which those who give it work should gather
@@ -18,13 +21,14 @@ import org.lattice.platform.Loop;
  * itself, and one long wait may be a pause of the collector.
  */
 public final class Pressure {
+  private static final Logger LOG = LoggerFactory.getLogger(Pressure.class);
+
   private static final long SAMPLE_NANOS = 50 * MILLI;
   private static final long IDLE_SAMPLE_NANOS = 100 * MILLI;
   private static final double WATCHFUL_SHARE = 0.5;
 
   private final Loop loop;
   private final Load load;
-  private final Load foreground;
   private final LongSupplier queueNanos;
   private final Executor throughLog;
   private final IntConsumer sampled;
@@ -34,6 +38,8 @@ public final class Pressure {
   private boolean probing;
   private long probeSentNanos;
   private long probeNanos;
+  private long calmNanos;
+  private int mostMillis;
 
   /**
    * @param queueNanos how long the oldest live work has waited in the node's own queues
@@ -43,7 +49,7 @@ public final class Pressure {
   public Pressure(Loop loop, LongSupplier queueNanos, Executor throughLog, IntConsumer sampled) {
     this.loop = loop;
     this.load = new Load(loop);
-    this.foreground = new Load(loop, () -> loop.busyNanos() - loop.agenda().backgroundNanos());
+    this.calmNanos = loop.nanos();
     this.level = new GatherLevel(loop.nanos());
     this.queueNanos = queueNanos;
     this.throughLog = throughLog;
@@ -66,13 +72,26 @@ public final class Pressure {
     long wait = watchful ? Math.max(queueNanos.getAsLong(), probe()) : 0;
     probeNanos = watchful ? probeNanos : 0;
     int before = level.millis();
-    level.sample(wait, foreground.share(), loop.nanos());
+    level.sample(wait, loop.agenda().occupancy(), loop.nanos());
     int gatherMillis = level.millis();
     if (before + gatherMillis > 0) {
       loop.meters().queue("gather_ms").holds(gatherMillis);
       sampled.accept(gatherMillis);
     }
+    logSpell(gatherMillis);
     alarm.roughlyWithin(watchful || gatherMillis > 0 ? SAMPLE_NANOS / 2 : IDLE_SAMPLE_NANOS);
+  }
+
+  private void logSpell(int gatherMillis) {
+    mostMillis = Math.max(mostMillis, gatherMillis);
+    if (gatherMillis == 0) {
+      long nanos = loop.nanos() - calmNanos;
+      if (mostMillis > 0 && nanos >= SECOND) {
+        LOG.info("Overloaded for {} ms, and asked to gather for up to {}", nanos / MILLI, mostMillis);
+      }
+      mostMillis = 0;
+      calmNanos = loop.nanos();
+    }
   }
 
   private long probe() {
