@@ -17,8 +17,14 @@ import org.lattice.protocol.Protocols;
 final class Throttle {
   private static final long LONGEST_NANOS = MILLISECONDS.toNanos(Protocols.LONGEST_GATHER_MILLIS);
 
-  /** A server that is this late with an answer is too busy even to ask for gathering. */
-  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(100);
+  /**
+   * A server that is this late with an answer is too busy even to ask for gathering. Waiting for a
+   * less late one would delay a key and join it to none.
+   */
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** The same before the first save. A surge is made of writers who have not been told yet. */
+  private static final long FIRST_OVERDUE_NANOS = MILLISECONDS.toNanos(100);
 
   /** For a writer that has never had a quick save. */
   private static final int MOST_UNSAVED = 8;
@@ -73,7 +79,7 @@ final class Throttle {
                 && quickestNanos > 0
                 && lastSentNanos - oldestSentNanos > quickestNanos);
     long gap =
-        unansweredNanos > quickestNanos + OVERDUE_NANOS
+        unansweredNanos > (quickestNanos == 0 ? FIRST_OVERDUE_NANOS : quickestNanos + OVERDUE_NANOS)
             ? Math.max(LONGEST_NANOS, unansweredAtLastNanos)
             : Math.max(askedNanos, queueing ? QUEUEING_NANOS : 0);
     long wait = Math.max(0, lastSentNanos + gap - loop.nanos());

@@ -59,6 +59,21 @@ final class ThrottleTest {
   }
 
   @Test
+  void aKeyDoesNotWaitForAnAnswerThatIsOnlyALittleLate() {
+    bob.append("a");
+    world.settle();
+    world.server.stalled = "bob@a.test";
+    world.server.answersHeld = false;
+    bob.append("b");
+    world.pass(200);
+    long second = bob.append("c");
+    world.pass(1);
+    assertThat(bob.append("d")).isEqualTo(second + 1);
+    world.server.healHost();
+    world.assertEveryoneSees("abcd");
+  }
+
+  @Test
   void theGapsDoubleWhileNoAnswerComes() {
     world.server.stalled = "bob@a.test";
     world.server.answersHeld = false;

@@ -55,14 +55,18 @@ final class GatherLevel {
     lastGapNanos = queueNanos >= AIMED_NANOS ? now - sampledNanos : 0;
     sampledNanos = now;
     // Overload ages a queue no faster than the clock. One that leaps is a stall's, and drains.
-    standingNanos = Math.min(queueNanos, Math.min(standingNanos + passed, LONGEST_NANOS));
+    standingNanos =
+        Math.min(queueNanos, Math.min(standingNanos + passed, LONGEST_NANOS + SHORTEST_NANOS));
     double excess = (standingNanos - (millis > 0 ? AIMED_NANOS : BEARABLE_NANOS)) / 1e9;
+    boolean full = share >= FULL_SHARE;
     double growth =
-        share >= FULL_SHARE
+        full
             ? REMEMBERED * excess
             : REMEMBERED * Math.min(excess, 0) - FORGOTTEN * (FULL_SHARE - share);
     memoryNanos = Math.clamp(memoryNanos + (long) (growth * passed), 0, LONGEST_NANOS);
-    long nanos = Math.min(standingNanos + memoryNanos, LONGEST_NANOS);
+    // On a loop with room, a short wait is for a disk or a sibling, and fewer deltas wait as long.
+    long curable = Math.max(0, standingNanos - (full ? 0 : SHORTEST_NANOS));
+    long nanos = Math.min(curable + memoryNanos, LONGEST_NANOS);
     millis = nanos < SHORTEST_NANOS ? 0 : (int) (nanos / MILLI);
   }
 }

@@ -87,7 +87,8 @@ public final class Pressure {
     if (gatherMillis == 0) {
       long nanos = loop.nanos() - calmNanos;
       if (mostMillis > 0 && nanos >= SECOND) {
-        LOG.info("Overloaded for {} ms, and asked to gather for up to {}", nanos / MILLI, mostMillis);
+        LOG.info(
+            "Overloaded for {} ms, and asked to gather for up to {}", nanos / MILLI, mostMillis);
       }
       mostMillis = 0;
       calmNanos = loop.nanos();

@@ -32,9 +32,9 @@ class GatherLevelTest {
 
   @Test
   void aWaitThatAFullLoopDoesNotCauseIsNeverExceeded() {
-    pass(10_000, 150, 0.7);
+    pass(10_000, 350, 0.7);
     assertThat(highest).isZero();
-    pass(10_000, 300, 0.7);
+    pass(10_000, 500, 0.7);
     assertThat(highest).isEqualTo(300);
     pass(25, 0, 0.7);
     assertThat(level.millis()).isZero();
