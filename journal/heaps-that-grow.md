@@ -40,3 +40,24 @@ At 48,000 keystrokes/s and more, nodes then took 5.7-7.2 GB of their 20 GiB. A n
 The p99 was 65 ms, the longest pause 1 ms, and no allocation stalled. The heaps settled at 1.7-2.0 GiB about a minute and a half after the start. The leader then collected for 0.3 s in every 8.
 
 What the change gains in `surge.json` by itself was not measured.
+
+## The ballast froze the giant
+
+In a full-size run the first half minute of typing had a p99 of 23 s and three changes of leader. We had put such starts down to cold code. A flight recording of one node showed its heap growing from 2 to 4 GiB just then.
+The ballast, by then in pieces of 16 MiB, did what the table above says: it took the touched pages first. Each new piece took about 180 ms on that machine, and every thread that needed a page waited behind it, for 80 to 580 ms at a time, for ten seconds. The node's loops got a fifth of a core each.
+
+| Option | Verdict |
+|---|---|
+| Smaller pieces, with rests | The ballast still takes the touched pages, and the node allocates faster than the host finds memory. Not built. |
+| Touch other memory, free it, and hope that the heap gets it | Not built. |
+| **Read ahead in the heap's own file** | Chosen. ZGC keeps the heap in a file in memory, and fills it from the start. `HeapPages` maps the next part, read-only, and touches it. That needs no ballast, no lock of the collector's and no whole collection. |
+
+A test program allocated about 350 MB/s on four threads while its heap went from 1 to 3 GiB, on a machine that finds a GiB in one second. One run each:
+
+| | The longest wait of a thread | Its waits of over 2 ms, together |
+|---|---|---|
+| Ballast | 12 ms | 176 ms |
+| Reading ahead | 2 ms | 0 |
+
+It rests on how the JDK keeps its heap, which `HeapPagesTest` checks. Without such a file the aim simply rises.
+A node with three loops now also grows to 4 GiB as soon as it has them, as one with four did. The giant's nodes have either.

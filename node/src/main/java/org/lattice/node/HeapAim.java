@@ -6,12 +6,14 @@ import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The size within which the collector tries to keep the heap. Garbage fills whatever it is given,
@@ -20,6 +22,8 @@ import java.util.function.LongSupplier;
  * journal/heaps-that-grow.md.
  */
 final class HeapAim {
+  private static final Logger LOG = LoggerFactory.getLogger(HeapAim.class);
+
   private static final String OPTION = "SoftMaxHeapSize";
   private static final Duration WATCH = Duration.ofSeconds(2);
 
@@ -28,9 +32,6 @@ final class HeapAim {
 
   private static final int MOST_TIMES_KEPT = 12;
   private static final double BUSY_SHARE = 0.12;
-
-  /** The collector stops every thread, and keeps them stopped until a piece has its pages. */
-  private static final int PIECE_BYTES = (16 << 20) - 64;
 
   private final HotSpotDiagnosticMXBean jvm;
   private final GarbageCollectorMXBean minor;
@@ -90,26 +91,25 @@ final class HeapAim {
         MemoryUsage old = last.getMemoryUsageAfterGc().get("ZGC Old Generation");
         keptBytes = old == null ? 0 : old.getUsed();
       }
-      // A domain that has split expects load, and growing is dear once that has come.
-      if (2 * bytes <= loops.getAsLong() * firstBytes || isTooSmall(bytes, keptBytes, collecting)) {
-        bytes = growTo(3 * bytes < mostBytes ? 2 * bytes : mostBytes);
+      // A domain that has split expects load, and growing takes seconds.
+      if (bytes < loops.getAsLong() * firstBytes || isTooSmall(bytes, keptBytes, collecting)) {
+        bytes = grow(bytes, 3 * bytes < mostBytes ? 2 * bytes : mostBytes);
       }
     }
   }
 
-  /** Returns the new aim. */
-  private long growTo(long bytes) {
-    jvm.setVMOption(OPTION, Long.toString(bytes));
-    fillTo(bytes);
-    // The collector would otherwise find the heap full, and count the ballast as kept.
-    System.gc();
-    return bytes;
+  /** The aim follows the pages. Returns the new one. */
+  private long grow(long fromBytes, long toBytes) {
+    try {
+      HeapPages.touch(fromBytes, toBytes, this::aimAt);
+    } catch (IOException e) {
+      LOG.warn("The heap grows untouched, which may delay keystrokes: {}", e.getMessage());
+    }
+    aimAt(toBytes);
+    return toBytes;
   }
 
-  private static void fillTo(long bytes) {
-    var ballast = new ArrayList<byte[]>();
-    while (Runtime.getRuntime().totalMemory() < bytes && ballast.size() < bytes / PIECE_BYTES) {
-      ballast.add(new byte[PIECE_BYTES]);
-    }
+  private void aimAt(long bytes) {
+    jvm.setVMOption(OPTION, Long.toString(bytes));
   }
 }

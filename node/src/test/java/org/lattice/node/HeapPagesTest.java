@@ -1,0 +1,67 @@
+package org.lattice.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** It rests on how the JVM keeps its heap, which a later JDK may change. */
+@EnabledOnOs(OS.LINUX)
+class HeapPagesTest {
+  private static final long MIB = 1 << 20;
+
+  @Test
+  void theHeapGrowsIntoThePagesThatWereTouched() throws IOException, InterruptedException {
+    Process child =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseZGC",
+                "-Xms64m",
+                "-Xmx512m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Growth.class.getName())
+            .redirectErrorStream(true)
+            .start();
+
+    String printed = new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(child.waitFor()).isZero();
+    assertThat(printed.lines())
+        .endsWith("told 384", "the file holds 384", "the heap has grown", "the file holds 384");
+  }
+
+  static final class Growth {
+    private Growth() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+      HeapPages.touch(64 * MIB, 384 * MIB, bytes -> System.out.println("told " + bytes / MIB));
+      printSize();
+      List<byte[]> kept = new ArrayList<>();
+      while (Runtime.getRuntime().totalMemory() < 256 * MIB) {
+        kept.add(new byte[100_000]);
+      }
+      System.out.println(kept.isEmpty() ? "the heap was large" : "the heap has grown");
+      printSize();
+    }
+
+    private static void printSize() throws IOException, InterruptedException {
+      Path file = Path.of("/proc/" + ProcessHandle.current().pid() + "/fd");
+      try (var all = Files.list(file)) {
+        file = all.filter(HeapPages::isHeap).findFirst().orElseThrow();
+      }
+      Process stat = new ProcessBuilder("stat", "-L", "-c", "%b", file.toString()).start();
+      String blocks = new String(stat.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(stat.waitFor()).isZero();
+      System.out.println("the file holds " + Long.parseLong(blocks.strip()) * 512 / MIB);
+    }
+  }
+}
