@@ -7,17 +7,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BiFunction;
+import org.lattice.domain.Shards;
+import org.lattice.domain.shard.ShardMap;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.config.ConfigException;
 import org.lattice.platform.Loop;
 import org.lattice.platform.Storage;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.simulation.FailoverDrill;
+import org.lattice.simulation.ShardDrill;
 import org.lattice.trust.Verifier;
 
 /** The node process. */
 public final class NodeMain {
-  private static final Duration SPLIT_LOOK = Duration.ofSeconds(10);
+  private static final Duration GROWTH_LOOK = Duration.ofSeconds(3);
+
+  /** With fewer on each node, even a leader with cold code keeps up. */
+  private static final int MANY_CLIENTS = 200;
 
   private NodeMain() {}
 
@@ -56,10 +62,17 @@ public final class NodeMain {
 
   private static void drill(Node node) {
     var _ = FailoverDrill.play();
-    while (node.shards().map().shards().size() == 1) {
-      sleepUninterruptibly(SPLIT_LOOK);
+    while (!isLarge(node.shards())) {
+      sleepUninterruptibly(GROWTH_LOOK);
     }
-    var _ = FailoverDrill.playInShards();
+    var _ = ShardDrill.play();
+  }
+
+  private static boolean isLarge(Shards shards) {
+    ShardMap map = shards.map();
+    return map.shards().size() > 1
+        && (map.members().size() > ShardMap.SEATS
+            || shards.root().domain().balance().clients() >= MANY_CLIENTS);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Nothing waits for it.

@@ -10,7 +10,6 @@ import org.lattice.client.OpenConversation;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.program.Inbox;
-import org.lattice.domain.shard.ShardMap;
 import org.lattice.replication.ReplicaSettings;
 
 /**
@@ -46,21 +45,6 @@ public final class FailoverDrill {
     drill.list("");
     drill.list("@a.invalid");
     return drill.failOver();
-  }
-
-  /** The same in domains that have split, whose homes and hosted shards have code of their own. */
-  public static int playInShards() {
-    FailoverDrill drill = new FailoverDrill();
-    PEOPLE.forEach(drill.federation::account);
-    DOMAINS.forEach(drill::split);
-    drill.gather();
-    return drill.failOver();
-  }
-
-  private void split(String name) {
-    SimulatedDomain domain = federation.domain(name);
-    checkState(domain.call(root -> root.operator().halve(ShardMap.ROOT)));
-    federation.await("it is split", () -> domain.leader().shards().map().pending() == null);
   }
 
   private int failOver() {

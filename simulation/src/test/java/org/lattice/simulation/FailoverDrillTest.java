@@ -12,6 +12,6 @@ class FailoverDrillTest {
 
   @Test
   void inShardsToo() {
-    assertThat(FailoverDrill.playInShards()).isEqualTo(480);
+    assertThat(ShardDrill.play()).isTrue();
   }
 }
