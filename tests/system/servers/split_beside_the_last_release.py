@@ -52,8 +52,7 @@ def story(rig: Rig) -> str | None:
         after = page(after)
     while after:
         after = page(after)
-    # The root's own split makes it forget the first page, whose entries may then come again.
-    if set(listed) != set(pads) or len(set(listed[3:])) < len(listed[3:]):
+    if sorted(listed) != sorted(pads):
         return f"the inbox listed {listed}"
 
     beta.stop(signal.SIGKILL)

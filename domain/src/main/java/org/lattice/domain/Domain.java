@@ -22,6 +22,7 @@ import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.ShardUse;
+import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.passage.InwardWay;
 import org.lattice.domain.program.ShardAnswers;
@@ -61,6 +62,7 @@ public final class Domain implements DomainAccess {
   private final FrozenViews frozenViews;
   private final Doors doors;
   private final Balance balance;
+  private final GivenPages givenPages;
 
   /** For the calls of the HTTP API that run on this loop. It reaches this shard alone. */
   private final Gateway programs;
@@ -70,8 +72,9 @@ public final class Domain implements DomainAccess {
   private Beginning firstBeginning = Beginning.ON_COMMAND;
 
   /** Clients are spread over the nodes by what {@code gateways} hold. Only the root has any. */
-  public Domain(Settings settings, Environment environment, List<Gateway> gateways) {
+  public Domain(Settings settings, Environment environment, List<Gateway> gateways, GivenPages givenPages) {
     this.settings = settings;
+    this.givenPages = givenPages;
     this.environment = environment;
     this.frozenViews = new FrozenViews(environment);
     this.doors = new Doors(environment.loop(), environment.neighbours().passages(), new ToLeader());
@@ -285,7 +288,7 @@ public final class Domain implements DomainAccess {
       // its timers would later tell the next log that entries were stored which are not.
       services =
           new Services(
-              settings, environment, doors, balance, () -> changed(environment.log().status()));
+              settings, environment, doors, balance, givenPages, () -> changed(environment.log().status()));
       frozenViews.serve(Domain.this, services);
       withdrawals.serve(services);
       ShardAnswers.serve(Domain.this, services, inspector());

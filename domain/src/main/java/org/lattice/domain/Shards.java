@@ -16,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.gateway.Gateway;
+import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.members.Fence;
 import org.lattice.domain.members.Gossip;
 import org.lattice.domain.members.OwnMap;
@@ -73,6 +74,7 @@ public final class Shards {
   private final Machine machine;
   private final List<Gateway> gateways = new ArrayList<>();
   private final SortedMap<Integer, Copy> copies = new ConcurrentSkipListMap<>();
+  private final GivenPages givenPages = new GivenPages();
 
   private final OwnMap own;
   private final Roll roll;
@@ -296,7 +298,7 @@ public final class Shards {
       addGateways(given.loop());
     }
     Domain domain =
-        new Domain(settings.withShard(shard), environment, isRoot ? gateways() : List.of());
+        new Domain(settings.withShard(shard), environment, isRoot ? gateways() : List.of(), givenPages);
     findings.give(shard, domain::withdraw);
     Copy copy = new Copy(shard, given.loop(), post, domain, given.storage().store());
     gateways.forEach(gateway -> join(gateway, copy));

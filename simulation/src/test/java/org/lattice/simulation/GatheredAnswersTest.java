@@ -12,6 +12,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -117,6 +119,32 @@ class GatheredAnswersTest extends ShardStory {
     List<InboxPage> pages = new ArrayList<>(List.of(first));
     pages.addAll(walk("", String.valueOf(first.next()), 3));
     assertThat(ids(pages)).containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  /** Shard 3 is the new one. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 2", "2, 3", "2, 0"})
+  void aWalkGivesEachOnceThoughTheShardThatGatheredItSplits(int before, int after) {
+    List<String> all = createMany(16);
+    InboxPage first = pageAt(sharded.leader(), before, "");
+
+    halve(before);
+    all.forEach(id -> answer(apply(ALICE, id, new Op.SetAttribute("title", "moved"))));
+
+    assertThat(ids(walkOn(List.of(first), sharded.leader(), after)))
+        .containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  private List<InboxPage> walkOn(List<InboxPage> begun, SimulatedNode node, int shard) {
+    List<InboxPage> pages = new ArrayList<>(begun);
+    for (String next = pages.getLast().next(); next != null; next = pages.getLast().next()) {
+      pages.add(pageAt(node, shard, next));
+    }
+    return pages;
+  }
+
+  private InboxPage pageAt(SimulatedNode node, int shard, String after) {
+    return answer(new Inbox(copy(node, shard), ALICE).list(new InboxQuery("", null, after, 4)));
   }
 
   @Test

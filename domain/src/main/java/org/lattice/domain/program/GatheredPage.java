@@ -50,7 +50,7 @@ final class GatheredPage {
     this.address = address;
     this.query = query;
     this.counting = counting;
-    this.maker = new PageMaker(query, services.inboxes().givenPages());
+    this.maker = new PageMaker(query, services.inboxes());
     this.deadlineNanos = loop.nanos() + (query.text().isEmpty() ? LISTING_NANOS : SEARCH_NANOS);
   }
 

@@ -78,7 +78,7 @@ public final class Inbox {
     return domain
         .call(
             services -> {
-              long last = new PageMaker(query, services.inboxes().givenPages()).lastPage();
+              long last = new PageMaker(query, services.inboxes()).lastPage();
               return services.calls().follow(EarlierPages.recall(services, last));
             })
         .thenCompose(_ -> make(query, counting));
@@ -90,7 +90,7 @@ public final class Inbox {
           if (!services.gathering().isAlone()) {
             return new GatheredPage(services, address, query, counting).make();
           }
-          PageMaker maker = new PageMaker(query, services.inboxes().givenPages());
+          PageMaker maker = new PageMaker(query, services.inboxes());
           return portion(services, query, maker.stretch(0, null), counting)
               .thenApply(
                   portion -> {

@@ -11,6 +11,7 @@ import org.lattice.domain.files.FileParts;
 import org.lattice.domain.files.ShardFiles;
 import org.lattice.domain.gateway.Balance;
 import org.lattice.domain.gather.Gathering;
+import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.inbox.Inboxes;
 import org.lattice.domain.inbox.News;
 import org.lattice.domain.inbox.Places;
@@ -92,6 +93,7 @@ public final class Services {
       Environment environment,
       Doors doors,
       Balance balance,
+      GivenPages givenPages,
       Runnable statusChanged) {
     this.environment = environment;
     this.balance = balance;
@@ -151,6 +153,7 @@ public final class Services {
             places,
             leadership::send,
             gathering,
+            givenPages,
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
     erasures =
         new ShardErasures(

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +18,9 @@ import org.lattice.domain.proto.LedgerProto.GivenPage;
 /**
  * What the latest pages of inboxes held, on whichever node they were made, so that a walk gives
  * each conversation once. A page that is forgotten can only cause a repeat, never an omission.
+ *
+ * <p>A node has one, for all of its shards' threads. So it outlasts their splits and moves, and any
+ * of them may make a walk's next page.
  */
 public final class GivenPages {
   /** About 8 MiB: five walks through the largest inbox. */
@@ -24,21 +29,19 @@ public final class GivenPages {
   /** What a page weighs beside its hashes. */
   private static final int OVERHEAD_HASHES = 24;
 
-  private final RandomGenerator random;
-  private final Consumer<GivenPage> siblings;
-
   /** Oldest first. */
   private final LinkedHashMap<Long, GivenPage> pages = new LinkedHashMap<>();
 
   private int hashes;
 
-  GivenPages(RandomGenerator random, Consumer<GivenPage> siblings) {
-    this.random = random;
-    this.siblings = siblings;
+  static GivenPage of(long id, long before, Collection<String> conversations) {
+    GivenPage.Builder page = GivenPage.newBuilder().setId(id).setBefore(before);
+    conversations.forEach(conversation -> page.addConversations(hash(conversation)));
+    return page.build();
   }
 
-  /** A page of this node's or a sibling's. */
-  public void keep(GivenPage page) {
+  /** A page of this node's or another's. */
+  public synchronized void keep(GivenPage page) {
     if (pages.putIfAbsent(page.getId(), page) == null) {
       hashes += weight(page);
     }
@@ -47,42 +50,35 @@ public final class GivenPages {
     }
   }
 
-  /** Returns the id of the page that follows {@code before}. A repeated call makes another. */
-  long add(long before, List<String> conversations) {
-    GivenPage.Builder builder =
-        GivenPage.newBuilder().setId(random.nextLong(1, Long.MAX_VALUE)).setBefore(before);
-    conversations.forEach(conversation -> builder.addConversations(hash(conversation)));
-    GivenPage page = builder.build();
-    keep(page);
-    siblings.accept(page);
-    return page.getId();
-  }
-
   /** Whether a conversation was on this page or one before it. */
   Predicate<String> upTo(long last) {
     LongSet given = new LongOpenHashSet();
-    for (GivenPage page = pages.get(last); page != null; page = pages.get(page.getBefore())) {
-      given.addAll(page.getConversationsList());
-    }
+    chain(last).forEach(page -> given.addAll(page.getConversationsList()));
     return conversation -> given.contains(hash(conversation));
   }
 
   /** The newest of a walk's pages that this node lacks, or 0. */
   public long lacking(long last) {
-    long id = last;
-    for (GivenPage page = pages.get(id); page != null; page = pages.get(id)) {
-      id = page.getBefore();
-    }
-    return id;
+    List<GivenPage> chain = chain(last);
+    return chain.isEmpty() ? last : chain.getLast().getBefore();
   }
 
-  /** That page and those before it as one, for a sibling. Null unless all are here. */
+  /** That page and those before it as one, as far back as they are here. Null if it is not. */
   public @Nullable GivenPage joined(long last) {
     GivenPage.Builder all = GivenPage.newBuilder().setId(last).setBefore(last);
-    for (GivenPage page = pages.get(last); page != null; page = pages.get(page.getBefore())) {
+    for (GivenPage page : chain(last)) {
       all.addAllConversations(page.getConversationsList()).setBefore(page.getBefore());
     }
-    return all.getBefore() == 0 ? all.build() : null;
+    return all.getBefore() == last ? null : all.build();
+  }
+
+  /** The newest first. */
+  private synchronized List<GivenPage> chain(long last) {
+    List<GivenPage> chain = new ArrayList<>();
+    for (GivenPage page = pages.get(last); page != null; page = pages.get(page.getBefore())) {
+      chain.add(page);
+    }
+    return chain;
   }
 
   private static int weight(GivenPage page) {

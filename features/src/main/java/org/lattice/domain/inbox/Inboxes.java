@@ -1,5 +1,6 @@
 package org.lattice.domain.inbox;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class Inboxes {
   private final Listing.Parts listingParts;
   private final Loads scans;
   private final GivenPages givenPages;
+  private final Consumer<GivenPage> siblings;
 
   public Inboxes(
       Loop loop,
@@ -33,8 +35,10 @@ public final class Inboxes {
       Places places,
       Consumer<Command> leader,
       Gathering gathering,
+      GivenPages givenPages,
       Consumer<GivenPage> siblings) {
-    this.givenPages = new GivenPages(loop.random(), siblings);
+    this.givenPages = givenPages;
+    this.siblings = siblings;
     this.listingParts =
         new Listing.Parts(
             loop,
@@ -82,6 +86,15 @@ public final class Inboxes {
 
   public GivenPages givenPages() {
     return givenPages;
+  }
+
+  /** Returns the id of the page that follows {@code before}. A repeated call makes another. */
+  long give(long before, Collection<String> conversations) {
+    long id = listingParts.loop().random().nextLong(1, Long.MAX_VALUE);
+    GivenPage page = GivenPages.of(id, before, conversations);
+    givenPages.keep(page);
+    siblings.accept(page);
+    return id;
   }
 
   /** Paces the counting of unread messages, which may go through all of a large document. */

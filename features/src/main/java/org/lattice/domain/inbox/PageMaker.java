@@ -30,7 +30,7 @@ public final class PageMaker {
   private static final String BAD_CURSOR = "after must be the next of an earlier page";
 
   private final int limit;
-  private final GivenPages pages;
+  private final Inboxes inboxes;
   private final Supplier<Predicate<String>> given;
   private final TreeMap<Long, Long> sinceIndexes = new TreeMap<>();
   private final boolean begun;
@@ -40,9 +40,9 @@ public final class PageMaker {
   private boolean over;
   private boolean partial;
 
-  public PageMaker(InboxQuery query, GivenPages pages) {
+  public PageMaker(InboxQuery query, Inboxes inboxes) {
     this.limit = query.limit();
-    this.pages = pages;
+    this.inboxes = inboxes;
     if (!query.after().isEmpty()) {
       List<String> parts = Splitter.on(':').splitToList(query.after());
       checkArgument(parts.size() == 2 || parts.size() == 4, BAD_CURSOR);
@@ -53,7 +53,7 @@ public final class PageMaker {
       }
     }
     this.begun = !sinceIndexes.isEmpty();
-    this.given = Suppliers.memoize(() -> pages.upTo(lastPage));
+    this.given = Suppliers.memoize(() -> inboxes.givenPages().upTo(lastPage));
   }
 
   /** What comes next, for the shard with this first key. */
@@ -124,7 +124,7 @@ public final class PageMaker {
         sinceIndexes.entrySet().stream()
             .map(one -> (one.getKey() == 0 ? "" : one.getKey() + ".") + one.getValue())
             .collect(joining("_"));
-    long page = pages.add(lastPage, List.copyOf(found.keySet()));
+    long page = inboxes.give(lastPage, found.keySet());
     return after.rank() + ":" + after.conversation() + ":" + indexes + ":" + page;
   }
 
