@@ -24,6 +24,7 @@ import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.schedule.Batcher;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Rank;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 
@@ -34,10 +35,7 @@ public final class Exchange {
   private static final long LINK_CHECK_NANOS = SECOND;
   private static final int MOST_CONVERSATIONS_PER_PACKET = 2048;
 
-  /** Any more wait for a later turn, so that a crowd's arrival holds up no keystroke. */
-  private static final int MOST_PER_TURN = 64;
-
-  private static final long TURN_GAP_NANOS = 5 * MILLI;
+  private static final int MOST_PER_STEP = 32;
 
   /** A new leader is still learning which members watch, and so whom to ask who is there. */
   private static final long YOUTH_NANOS = 15 * SECOND;
@@ -54,7 +52,6 @@ public final class Exchange {
   private final Map<String, Circle> circles = new LinkedHashMap<>();
   private final PeersLists lists = new PeersLists();
   private final Batcher batcher;
-  private final Alarm nextTurn;
   private final Alarm linkCheck;
 
   // Those that may have something to tell: in the next batch, and in this one.
@@ -79,7 +76,6 @@ public final class Exchange {
     this.nodes = nodes;
     this.domain = ledger.domain();
     this.batcher = new Batcher(loop, GAP_NANOS, this::beginBatch);
-    this.nextTurn = new Alarm(loop, this::tellSome);
     this.linkCheck = new Alarm(loop, this::checkLinks);
   }
 
@@ -180,14 +176,19 @@ public final class Exchange {
   }
 
   private void beginBatch() {
+    boolean idle = telling.isEmpty();
     telling.addAll(stirred);
     stirred.clear();
-    tellSome();
+    if (idle) {
+      // A new leader hears of every room at once, just when typing needs it most.
+      loop.work(Rank.BACKGROUND, this::tellSome);
+    }
   }
 
-  private void tellSome() {
+  /** Returns whether more remain. */
+  private boolean tellSome() {
     Sending out = new Sending();
-    for (int i = 0; i < MOST_PER_TURN && !telling.isEmpty(); i++) {
+    for (int i = 0; i < MOST_PER_STEP && !telling.isEmpty(); i++) {
       Circle circle = telling.removeFirst();
       List<String> before = List.copyOf(circle.peers());
       stirred.remove(circle);
@@ -201,16 +202,14 @@ public final class Exchange {
       if (!goesOn) {
         circle.alarm.cancel();
         circles.remove(circle.conversation);
-      } else if (loop.nanos() - startNanos < YOUTH_NANOS) {
+      } else if (loop.nanos() - startNanos < YOUTH_NANOS && hasMembers(circle)) {
         circle.alarm.roughlyWithin(YOUNG_LOOK_NANOS);
       }
     }
     if (!out.shown.isEmpty()) {
       nodes.accept(out.shown);
     }
-    if (!telling.isEmpty()) {
-      nextTurn.within(TURN_GAP_NANOS);
-    }
+    return !telling.isEmpty();
   }
 
   /** The host, or the members that watch, or that have spoken. */
@@ -224,6 +223,12 @@ public final class Exchange {
         .filter(member -> lists.has(member, copy.id()) || watches.test(member, copy.id()))
         .filter(member -> isMember(copy, member))
         .toList();
+  }
+
+  private boolean hasMembers(Circle circle) {
+    return Names.isHostedBy(circle.conversation, domain)
+        && ledger.conversation(circle.conversation).members().domains().stream()
+            .anyMatch(member -> !member.equals(domain));
   }
 
   private static boolean isMember(ConversationCopy copy, String peer) {
