@@ -19,10 +19,10 @@ import org.lattice.domain.gateway.Balance;
 import org.lattice.domain.gateway.ClientInput;
 import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.gateway.Gateway;
+import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.ShardUse;
-import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.passage.InwardWay;
 import org.lattice.domain.program.ShardAnswers;
@@ -72,7 +72,8 @@ public final class Domain implements DomainAccess {
   private Beginning firstBeginning = Beginning.ON_COMMAND;
 
   /** Clients are spread over the nodes by what {@code gateways} hold. Only the root has any. */
-  public Domain(Settings settings, Environment environment, List<Gateway> gateways, GivenPages givenPages) {
+  public Domain(
+      Settings settings, Environment environment, List<Gateway> gateways, GivenPages givenPages) {
     this.settings = settings;
     this.givenPages = givenPages;
     this.environment = environment;
@@ -288,7 +289,12 @@ public final class Domain implements DomainAccess {
       // its timers would later tell the next log that entries were stored which are not.
       services =
           new Services(
-              settings, environment, doors, balance, givenPages, () -> changed(environment.log().status()));
+              settings,
+              environment,
+              doors,
+              balance,
+              givenPages,
+              () -> changed(environment.log().status()));
       frozenViews.serve(Domain.this, services);
       withdrawals.serve(services);
       ShardAnswers.serve(Domain.this, services, inspector());

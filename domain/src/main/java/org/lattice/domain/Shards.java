@@ -298,7 +298,8 @@ public final class Shards {
       addGateways(given.loop());
     }
     Domain domain =
-        new Domain(settings.withShard(shard), environment, isRoot ? gateways() : List.of(), givenPages);
+        new Domain(
+            settings.withShard(shard), environment, isRoot ? gateways() : List.of(), givenPages);
     findings.give(shard, domain::withdraw);
     Copy copy = new Copy(shard, given.loop(), post, domain, given.storage().store());
     gateways.forEach(gateway -> join(gateway, copy));

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.inbox.GivenPages;
+import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.IndexMeans;
 import org.lattice.domain.setup.Settings;
@@ -65,7 +65,9 @@ class DomainTest {
             (_, _) -> new CompletableFuture<>(),
             List.of(),
             new IndexMeans(ByteBuffersDirectory::new, idle, idle, idle, 0));
-    new Domain(Settings.of("a.test", 0, List.of("http://a.test")), parts, List.of(), new GivenPages()).start();
+    new Domain(
+            Settings.of("a.test", 0, List.of("http://a.test")), parts, List.of(), new GivenPages())
+        .start();
     ReplicatedLog.StateMachine machine = machines.getFirst();
 
     assertThatThrownBy(() -> machine.open(123)).isInstanceOf(StorageException.class);

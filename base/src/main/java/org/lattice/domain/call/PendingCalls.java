@@ -45,6 +45,13 @@ public final class PendingCalls {
     return result;
   }
 
+  /** As {@link #read}, for a call that has passed a barrier already. */
+  public <T> CompletableFuture<T> readNow(Supplier<T> reader) {
+    CompletableFuture<T> result = start();
+    loopOf(result).guard(() -> unlessMoved(result, () -> result.complete(reader.get()))).run();
+    return result;
+  }
+
   /** Repeats a step of about a millisecond, between live traffic, until it completes the result. */
   public <T> CompletableFuture<T> inSteps(Consumer<CompletableFuture<T>> step) {
     return inSteps(_ -> true, step);

@@ -21,6 +21,11 @@ record CallersAccess(DomainAccess domain, Runnable check) implements DomainAcces
   }
 
   @Override
+  public <T> CompletableFuture<T> read(Function<Services, T> reader) {
+    return domain.read(reader);
+  }
+
+  @Override
   public @Nullable Services services() {
     return domain.services();
   }

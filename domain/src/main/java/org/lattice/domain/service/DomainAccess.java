@@ -50,6 +50,14 @@ public interface DomainAccess {
     return new CallersAccess(this, check);
   }
 
+  /**
+   * The same access for a call whose {@link #read} has just ended. This store has all that was
+   * committed when the call began, so its further reads of it ask no other node.
+   */
+  default DomainAccess caughtUp() {
+    return new CaughtUpAccess(this, services());
+  }
+
   /** Null while the store is being rebuilt. */
   @Nullable Services services();
 

@@ -24,8 +24,17 @@ import org.lattice.node.http.Worker;
 import org.lattice.node.session.Bearers;
 import org.lattice.platform.Loop;
 
-/** A request, the account whose token it bears, and its place in the queue. */
-record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ticket ticket) {
+/**
+ * A request, the account whose token it bears, and its place in the queue.
+ *
+ * @param caughtUp the shard, which the check of the token has brought up to date
+ */
+record Call(
+    Server server,
+    Errand errand,
+    Accounts.Account account,
+    CallQueue.Ticket ticket,
+    DomainAccess caughtUp) {
   /** What every call at one shard may use, on its loop. */
   record Server(
       Loop loop,
@@ -58,7 +67,13 @@ record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ti
         server,
         errand,
         account,
-        server.queue().new Ticket(address(server, account), errand.route().reads()));
+        server.queue().new Ticket(address(server, account), errand.route().reads()),
+        server.domain().caughtUp());
+  }
+
+  /** Its token has just been checked again. */
+  Call checkedAgain(Accounts.Account now) {
+    return new Call(server, errand, now, ticket, server.domain().caughtUp());
   }
 
   Request request() {
@@ -103,7 +118,7 @@ record Call(Server server, Errand errand, Accounts.Account account, CallQueue.Ti
   }
 
   Reads reads() {
-    return new Reads(domain(), address());
+    return new Reads(errand.route().reads() ? caughtUp : domain(), address());
   }
 
   /** The one in the path. */

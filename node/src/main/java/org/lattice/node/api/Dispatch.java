@@ -1,7 +1,9 @@
 package org.lattice.node.api;
 
+import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,8 +18,8 @@ import org.lattice.node.shards.ShardLoops;
 
 /**
  * Passes each call, whole, to the shard of its conversation. Calls about an account stay with the
- * root, which gathers what they need of the others. A node without the root gathers lists at a
- * shard of its own. See journal/calls-across-shards.md.
+ * root, but for its lists, which any other shard of this node gathers. See
+ * journal/calls-across-shards.md.
  */
 final class Dispatch {
   /** A copy of 0.5.0 would seek a walk's earlier pages only at the root. */
@@ -29,6 +31,7 @@ final class Dispatch {
   private final ShardLoops loops;
   private final EventStream.Inboxes inboxes;
   private final Call.Server root;
+  private final Waves waves;
 
   /** Each is made and used on its shard's loop. */
   private final Map<Integer, Call.Server> servers = new ConcurrentHashMap<>();
@@ -37,10 +40,17 @@ final class Dispatch {
     this.loops = new ShardLoops(shards);
     this.inboxes = new EventStream.Inboxes(shards.gateways());
     this.root = Call.Server.of(shards.root(), bearers, inboxes);
+    this.waves = new Waves(root.loop());
     servers.put(ShardMap.ROOT, root);
   }
 
   CompletableFuture<Response> serve(Errand errand) {
+    return errand.route().isPatient() && !errand.request().wasPassedOn()
+        ? waves.join(wave -> begin(errand, wave))
+        : begin(errand, OptionalInt.empty());
+  }
+
+  private CompletableFuture<Response> begin(Errand errand, OptionalInt wave) {
     if (errand.conversation() != null) {
       return pass(errand.conversation(), errand);
     }
@@ -51,10 +61,9 @@ final class Dispatch {
       // Passed on, every stream of the domain would lie on the root's three nodes.
       return inboxes.admit(request.bearer(), root.loop());
     }
-    if (errand.route().reads()
-        && LISTS.contains(errand.route().path())
-        && loops.shards().copy(ShardMap.ROOT) == null) {
-      return gatherHere(errand);
+    if (errand.route().reads() && LISTS.contains(errand.route().path())) {
+      // A wave's lists share their messages only if one shard gathers them.
+      return gatherHere(errand, wave.orElseGet(request.bearer()::hashCode));
     }
     requireCopy(ShardMap.ROOT);
     if (errand.route().creates() && loops.isSplit()) {
@@ -67,24 +76,35 @@ final class Dispatch {
     return UserApi.serve(root, errand);
   }
 
-  /** Every page asks for these, which would fill the root's three loops. */
-  private CompletableFuture<Response> gatherHere(Errand errand) {
-    List<Shards.Copy> copies = loops.shards().copies();
+  /** Every page asks for these. The root's loop has every call to pass on, and is a home too. */
+  private CompletableFuture<Response> gatherHere(Errand errand, int lot) {
+    List<Shards.Copy> copies =
+        loops.shards().copies().stream().filter(copy -> copy.shard() != ShardMap.ROOT).toList();
     if (copies.isEmpty()) {
-      throw new NoCopyException(ShardMap.ROOT);
+      return atRoot(errand);
     }
-    int chosen = Math.floorMod(errand.request().bearer().hashCode(), copies.size());
-    return loops.at(
-        copies.get(chosen).shard(),
-        copy -> {
-          Services services = copy.domain().services();
-          if (services == null
-              || !copy.domain().logStatus().serving()
-              || services.ledger().format() < FORMAT_WITH_LISTS_ANYWHERE) {
-            throw new NoCopyException(ShardMap.ROOT);
-          }
-          return UserApi.serve(serverOf(copy), errand);
-        });
+    return loops
+        .at(
+            copies.get(Math.floorMod(lot, copies.size())).shard(),
+            copy -> {
+              Services services = copy.domain().services();
+              if (services == null
+                  || !copy.domain().logStatus().serving()
+                  || services.ledger().format() < FORMAT_WITH_LISTS_ANYWHERE) {
+                throw new NoCopyException(ShardMap.ROOT);
+              }
+              return UserApi.serve(serverOf(copy), errand);
+            })
+        .exceptionallyCompose(
+            failure ->
+                Throwables.getRootCause(failure) instanceof NoCopyException
+                    ? atRoot(errand)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Response> atRoot(Errand errand) {
+    requireCopy(ShardMap.ROOT);
+    return UserApi.serve(root, errand);
   }
 
   private CompletableFuture<Response> create(String id, Errand errand) {

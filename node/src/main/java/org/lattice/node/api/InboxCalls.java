@@ -89,7 +89,7 @@ final class InboxCalls {
 
   static CompletableFuture<Response> markRead(Call call) {
     return new Inbox(
-            call.domain()
+            call.caughtUp()
                 .forCaller(() -> call.server().bearers().requireStillValid(call.request())),
             call.address())
         .markRead(call.conversation(), call.request().json(Mark.class).version())

@@ -27,6 +27,7 @@ public final class UserApi {
   static final URL DESCRIPTION = Resources.getResource(UserApi.class, "openapi.yaml");
 
   static final String CONVERSATION = "/v1/conversations/{host}/{name}";
+  private static final String READ_MARK = CONVERSATION + "/read";
   private static final String REFUSED_TEXT = "/v1/refused/{id}";
 
   /** Its token is in its path, and opens nothing else. */
@@ -45,6 +46,11 @@ public final class UserApi {
 
     boolean reads() {
       return method.equals("GET");
+    }
+
+    /** Whether it may wait a moment for company. */
+    boolean isPatient() {
+      return reads() || path.equals(READ_MARK);
     }
 
     /** Uploads have a bound of their own, since they may be slow. */
@@ -132,7 +138,7 @@ public final class UserApi {
         new Route("GET", CONVERSATION + "/erasure", ErasureCalls::read),
         new Route("POST", CONVERSATION + "/erasure", ErasureCalls::erase),
         new Route("GET", CONVERSATION + "/entry", InboxCalls::one),
-        new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
+        new Route("PUT", READ_MARK, InboxCalls::markRead),
         new Route("GET", CONVERSATION + "/attention", AttentionCalls::read),
         new Route("PATCH", CONVERSATION + "/attention", AttentionCalls::choose),
         new Route(
@@ -201,9 +207,7 @@ public final class UserApi {
                         .thenCompose(
                             now -> {
                               call.request().requireRecent();
-                              return act(
-                                  new Call(call.server(), call.errand(), now, call.ticket()),
-                                  route);
+                              return act(call.checkedAgain(now), route);
                             })
                     : act(call, route))
         .thenApply(response -> response.forAccount(call.address()));
