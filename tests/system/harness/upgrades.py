@@ -10,7 +10,7 @@ from rig import CONTROL, LATTICE, Domain, Node, Rig, each, need, release, within
 OLD = release("0.3.0")
 
 
-def old_federation(rig: Rig, old: str = OLD) -> tuple[Domain, Domain]:
+def old_federation(rig: Rig, old: str) -> tuple[Domain, Domain]:
     """Alpha has three nodes and beta one. All run an earlier release, and so does the relay."""
     alpha, beta = rig.domain("alpha.test", 3, old), rig.domain("beta.test", 1, old)
     rig.relay.launcher = old
@@ -55,8 +55,11 @@ def finish(node: Node, check: bool = True) -> tuple[int, str]:
 
 
 def upgrade(domain: Domain) -> None:
+    """All nodes together, since only the last release may run beside this one."""
+    domain.stop()
     for node in domain.nodes:
-        install(node, LATTICE)
+        node.launcher = LATTICE
+    domain.start()
     finish(domain.nodes[0])
 
 

@@ -1,16 +1,16 @@
-"""`finish-upgrade` at an added node says that it is done, though the other nodes run 0.4.0.
+"""`finish-upgrade` at an added node says that it is done, though the other nodes are older.
 
 Node 3 has no copy of the root, and is upgraded first. In the control node 0 is upgraded too, and
 the command is given there.
 """
 
 import shards
-from rig import CONTROL, LATTICE, Rig, main, need, release, within
+from rig import CONTROL, LAST_RELEASE, LATTICE, Rig, main, need, release, within
 from upgrades import finish, install
 
 
 def story(rig: Rig) -> str | None:
-    alpha = rig.domain("alpha.test", 3, release("0.4.0"))
+    alpha = rig.domain("alpha.test", 3, release(LAST_RELEASE))
     rig.federate()
     alpha.add("ann")
     asked = shards.add_node(rig, alpha, 3)
@@ -21,7 +21,7 @@ def story(rig: Rig) -> str | None:
     status = asked.admin("POST", "/finish-upgrade")[0]
     print(asked.cli("status", check=False)[1])
     if code == 0 or status != 409:
-        return (f"with nodes on 0.4.0 the API answers {status}, and the command exits {code}"
+        return (f"with older nodes the API answers {status}, and the command exits {code}"
                 f" with {said!r}")
     return None
 

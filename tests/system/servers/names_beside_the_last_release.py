@@ -1,8 +1,7 @@
-"""Display names harm a domain that runs the last release, or its way back to it.
+"""Display names harm a domain that runs the last release.
 
 Two domains with names share a conversation with one of the last release, and one that it hosts.
-They ask it for names, which it does not understand. It is then upgraded, and takes no name until
-its upgrade is finished.
+They ask it for names, which it does not understand. It is then upgraded, and tells its own.
 
 Tags: quick
 """
@@ -45,8 +44,6 @@ def story(r: rig.Rig) -> str | None:
         return f"the old domain took offence: {blamed}"
 
     install(old.nodes[0], rig.LATTICE)
-    if rename(old, "Oda") != 409:
-        return "a name was stored while the domain could still go back"
     finish(old.nodes[0])
     if rename(old, "Oda") != 204 or not shows(theirs, "Hana", "Nia", "Oda"):
         return "names do not cross after the upgrade"

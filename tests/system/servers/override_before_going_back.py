@@ -6,12 +6,14 @@ returns only then, with the disk that it had. No post may be lost, and the peer 
 
 import signal
 
-from rig import LATTICE, Rig, lattice, main, until, within
-from upgrades import OLD, finish, install, old_federation, start
+from rig import LAST_RELEASE, LATTICE, Rig, lattice, main, release, until, within
+from upgrades import finish, install, old_federation, start
+
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:
-    alpha, beta = old_federation(rig)
+    alpha, beta = old_federation(rig, OLD)
     alpha.add("alice")
     beta.add("bob")
     pads = [alpha.create("alice", "pad", "bob@beta.test"),

@@ -15,8 +15,10 @@ import links
 from checker.churn.recorder import record_churn, record_typing
 from clerks import Clerks
 from records import SEED, Record, await_all, metric, record_crowd, restart, roll_back, snapshot
-from rig import Node, Rig, Server, main
-from upgrades import OLD, finish
+from rig import LAST_RELEASE, Node, Rig, Server, main, release
+from upgrades import finish
+
+OLD = release(LAST_RELEASE)
 
 CROWD = 900
 

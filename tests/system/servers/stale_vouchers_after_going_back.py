@@ -10,8 +10,10 @@ Tags: quick
 import shutil
 import signal
 
-from rig import CONTROL, LATTICE, Rig, main, need, within
-from upgrades import OLD, install
+from rig import CONTROL, LAST_RELEASE, LATTICE, Rig, main, need, release, within
+from upgrades import install
+
+OLD = release(LAST_RELEASE)
 
 
 def story(rig: Rig) -> str | None:

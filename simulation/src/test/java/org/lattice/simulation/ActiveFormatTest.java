@@ -120,6 +120,28 @@ class ActiveFormatTest {
   }
 
   @Test
+  void aLeaderRaisesAnEarlierFormatToThatOfTheLastRelease() {
+    var old =
+        new Federation(
+            1,
+            new Federation.Options(
+                settings -> settings.withFirstFormat(EARLIER - 1),
+                Federation.Options.PRODUCTION.replica()),
+            List.of("a.test"));
+    List<SimulatedNode> nodes = old.domain("a.test").nodes();
+    old.enrol("alice@a.test");
+    assertThat(ledger(old.domain("a.test").leader()).format()).isEqualTo(EARLIER - 1);
+
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::restart);
+
+    old.await(
+        "all have the last release's format",
+        () ->
+            nodes.stream().allMatch(node -> node.isServing() && ledger(node).format() == EARLIER));
+  }
+
+  @Test
   void aBackupIsRestoredInTheFormatThatItWasTakenIn() {
     federation.enrol("alice@a.test");
     awaitAllAt(EARLIER);

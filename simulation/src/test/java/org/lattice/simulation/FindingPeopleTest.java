@@ -22,17 +22,12 @@ import org.lattice.platform.Store;
 import org.lattice.relay.fault.Impairment;
 import org.lattice.relay.fault.LinkDelays;
 
-/** The domains have yet to finish their upgrade from 0.4.0. */
 class FindingPeopleTest {
   private static final String ANN = "ann@a.test";
   private static final String AMY = "amy@a.test";
 
   private final Federation federation =
-      new Federation(
-          1,
-          new Federation.Options(
-              settings -> settings.withFirstFormat(4), Federation.Options.PRODUCTION.replica()),
-          List.of("a.test", "b.test"));
+      new Federation(1, Federation.Options.PRODUCTION, List.of("a.test", "b.test"));
   private final SimulatedDomain home = federation.domain("a.test");
 
   @Test
@@ -65,7 +60,7 @@ class FindingPeopleTest {
   }
 
   @Test
-  void namesThatTheLastReleaseStoredAreCompletedOnceTheUpgradeIsFinished() {
+  void namesThatAnEarlierReleaseStoredAreCompletedAfterAStart() {
     for (int i = 100; i < 400; i++) {
       federation.enrol("kim.n" + i + "@a.test");
     }
@@ -97,8 +92,9 @@ class FindingPeopleTest {
     federation.runFor(ofSeconds(5));
     assertThat(addresses("n399")).isEmpty();
 
-    home.call(domain -> domain.operator().finishUpgrade());
-    federation.runFor(ofSeconds(5));
+    home.nodes().forEach(SimulatedNode::kill);
+    home.nodes().forEach(SimulatedNode::restart);
+    federation.runFor(ofSeconds(10));
 
     for (int i = 100; i < 400; i++) {
       assertThat(addresses("n" + i)).containsExactly("kim.n" + i + "@a.test");
@@ -129,7 +125,7 @@ class FindingPeopleTest {
 
   @Test
   void aNewcomerIsFoundByNameThoughTheOthersNamesAreKnown() {
-    home.call(domain -> domain.operator().finishUpgrade());
+
     name("u1@b.test", "Bob Smith");
     name("u2@b.test", "Kim Jansen");
     federation.enrol("nameless@b.test");
@@ -145,7 +141,7 @@ class FindingPeopleTest {
 
   @Test
   void anAnswerIsPartialWhileNamesAreOnTheirWay() {
-    home.call(domain -> domain.operator().finishUpgrade());
+
     name("u1@b.test", "Bob Smith");
     var _ = federation.user(ANN).create("pad", ">", List.of("u1@b.test"));
     var slow =

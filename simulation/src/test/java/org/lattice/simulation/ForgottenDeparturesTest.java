@@ -3,6 +3,7 @@ package org.lattice.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,12 +31,12 @@ class ForgottenDeparturesTest {
       Federation.of(
           1,
           new Federation.Options(
-              settings -> settings.withFirstFormat(4), Federation.Options.PRODUCTION.replica()),
+              settings -> settings.withFirstFormat(5), Federation.Options.PRODUCTION.replica()),
           List.of("a.test", "b.test"));
   private final SimulatedDomain home = federation.domain("b.test");
 
   @Test
-  void aLastOwnerLeavesOnceTheUpgradeIsFinished() {
+  void aLastOwnerLeavesAfterTheUpgrade() {
     federation.enrol(BOB);
     var _ = home.call(domain -> new BlockList(domain, BOB).add(ANN, 0));
     List<Op> foisting =
@@ -46,7 +47,10 @@ class ForgottenDeparturesTest {
     federation.runFor(ofSeconds(10));
     assertThat(copy().locals()).containsExactly(BOB);
 
-    var _ = home.call(node -> node.operator().finishUpgrade());
+    leader().leadership().send(Stored.write(Stored.put(Keys.SWEPT.of(), ByteString.EMPTY)));
+    federation.runFor(ofSeconds(1));
+    home.nodes().forEach(SimulatedNode::kill);
+    home.nodes().forEach(SimulatedNode::restart);
     federation.runFor(ofSeconds(10));
 
     assertThat(copy().locals()).isEmpty();

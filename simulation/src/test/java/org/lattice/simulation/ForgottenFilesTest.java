@@ -23,11 +23,7 @@ class ForgottenFilesTest {
   private static final String DIGEST = Sharing.digestOf(noise(100));
 
   private final Federation federation =
-      Federation.of(
-          1,
-          new Federation.Options(
-              settings -> settings.withFirstFormat(4), Federation.Options.PRODUCTION.replica()),
-          List.of("a.test", "b.test"));
+      Federation.of(1, Federation.Options.PRODUCTION, List.of("a.test", "b.test"));
   private final OpenConversation alice = federation.user(ALICE).create("pad", ">", List.of(BOB));
   private final Sharing pad = new Sharing(federation, alice.id());
 
@@ -39,7 +35,7 @@ class ForgottenFilesTest {
   }
 
   @Test
-  void itIsFoundInTheHistoryOnceTheUpgradeIsFinished() {
+  void itIsFoundInTheHistoryAfterTheUpgrade() {
     alice.edit(editor -> editor.delete(User.FIRST_MESSAGE, 0, 1));
     forget("b.test", pad);
 
@@ -99,7 +95,11 @@ class ForgottenFilesTest {
 
   private void forget(String domain, Sharing in) {
     federation.runFor(ofSeconds(15));
-    var command = Stored.write(Stored.delete(Keys.FILE_DUE.of(in.conversation(), DIGEST)));
+    var command =
+        Stored.write(
+            List.of(
+                Stored.delete(Keys.FILE_DUE.of(in.conversation(), DIGEST)),
+                Stored.delete(Keys.FILE_STOCKTAKING.of())));
     federation
         .domain(domain)
         .call(node -> requireNonNull(node.services()).leadership().request(command));
@@ -107,7 +107,10 @@ class ForgottenFilesTest {
 
   private void uploadAndUpgrade() {
     var _ = pad.upload(ALICE, noise(100));
-    federation.domains().forEach(domain -> domain.call(node -> node.operator().finishUpgrade()));
+    for (SimulatedDomain domain : federation.domains()) {
+      domain.nodes().forEach(SimulatedNode::kill);
+      domain.nodes().forEach(SimulatedNode::restart);
+    }
     federation.runFor(ofMinutes(2));
   }
 }

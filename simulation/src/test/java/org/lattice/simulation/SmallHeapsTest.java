@@ -17,7 +17,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
@@ -40,7 +39,6 @@ import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
-import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Attentions;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.DeniedException;
@@ -65,9 +63,9 @@ class SmallHeapsTest {
   private static final String PASTE = "λ".repeat(100_000);
 
   @ParameterizedTest
-  @CsvSource({"4, alice@a.test", "4, bob@b.test", "5, alice@a.test", "5, bob@b.test"})
-  void aHostRefusesToGrowAConversationPastWhatItsSmallestNodeCanHold(int format, String typist) {
-    Federation federation = smallWhere(format, settings -> settings.node() == 2);
+  @ValueSource(strings = {"alice@a.test", "bob@b.test"})
+  void aHostRefusesToGrowAConversationPastWhatItsSmallestNodeCanHold(String typist) {
+    Federation federation = smallWhere(settings -> settings.node() == 2);
     SimulatedDomain host = federation.domain("a.test");
     host.nodes().get(2).replica().stepDown();
     federation.runFor(ofSeconds(5));
@@ -84,8 +82,8 @@ class SmallHeapsTest {
   }
 
   @Test
-  void beforeAnUpgradeIsFinishedPastesThatCrossAreCountedTogether() {
-    Federation federation = smallWhere(4, _ -> true);
+  void pastesThatCrossAreCountedTogether() {
+    Federation federation = smallWhere(_ -> true);
     SimulatedNode node = federation.domain("a.test").leader();
     String id = create(federation, "pad", 4);
     Story.Told told = new Story.Told();
@@ -102,11 +100,10 @@ class SmallHeapsTest {
     federation.await("it is saved", () -> copy(node, id).version() == 7);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void aSuccessorThatItsHostHasNoRoomForIsRefusedAndLeavesNothing(int format) {
+  @Test
+  void aSuccessorThatItsHostHasNoRoomForIsRefusedAndLeavesNothing() {
     Federation federation =
-        smallWhere(format, settings -> settings.domain().equals("b.test") && settings.node() == 0);
+        smallWhere(settings -> settings.domain().equals("b.test") && settings.node() == 0);
     OpenConversation pad = federation.user(ALICE).create("pad", ">", List.of(BOB));
     paste(federation, pad, 5);
     federation.runFor(ofSeconds(5));
@@ -146,12 +143,11 @@ class SmallHeapsTest {
     federation.await("it is saved", () -> copy(leader, id).version() == 11);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {4, 5})
-  void aHostShowsAndTidiesWhatIsLargeOnlyByItsLongLinks(int format) {
+  @Test
+  void aHostShowsAndTidiesWhatIsLargeOnlyByItsLongLinks() {
     AtomicBoolean shrunk = new AtomicBoolean();
     Federation federation =
-        smallWhere(format, settings -> shrunk.get() && settings.domain().equals("a.test"));
+        smallWhere(settings -> shrunk.get() && settings.domain().equals("a.test"));
     SimulatedDomain host = federation.domain("a.test");
     OpenConversation pad = federation.user(ALICE).create("pad", ">", List.of(BOB));
     Attributes link = Attributes.of("link", "q".repeat(2000));
@@ -515,17 +511,12 @@ class SmallHeapsTest {
   }
 
   private static Federation smallWhere(Predicate<Settings> small) {
-    return smallWhere(Stored.FORMAT, small);
-  }
 
-  private static Federation smallWhere(int format, Predicate<Settings> small) {
     Federation federation =
         new Federation(
             1,
             new Federation.Options(
-                settings ->
-                    (small.test(settings) ? settings.withBudget(SMALL) : settings)
-                        .withFirstFormat(format),
+                settings -> (small.test(settings) ? settings.withBudget(SMALL) : settings),
                 Federation.Options.PRODUCTION.replica()),
             List.of("a.test", "b.test"));
     List.of(ALICE, BOB).forEach(federation::account);

@@ -156,7 +156,7 @@ final class AccountComparison {
       String name = Keys.name(key.toByteArray(), 1);
       AccountRow account = account(now);
       change.index(name, account(old), account);
-      if (account != null && ledger.format() >= AccountRows.FORMAT_WITH_LEAVERS) {
+      if (account != null) {
         Resources.keepUser(change, name, account);
       }
     }

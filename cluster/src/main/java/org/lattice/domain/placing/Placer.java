@@ -132,9 +132,7 @@ public final class Placer implements Feature {
       return;
     }
     next.after(STEP_NANOS);
-    if (changing
-        || !log.mayChange()
-        || (!node.map().hasChanged() && node.splitLimits().equals(SplitLimits.NEVER))) {
+    if (changing || (!node.map().hasChanged() && node.splitLimits().equals(SplitLimits.NEVER))) {
       return;
     }
     ShardMap now = log.map();

@@ -13,7 +13,6 @@ import org.lattice.platform.Store;
 
 /** The root's record of the day's invitations to strangers, among its rows that expire. */
 final class InvitationRows {
-  static final int FIRST_FORMAT = 5;
 
   private static final String KIND = "i";
   private static final int KIND_OFFSET = 1 + Long.BYTES;

@@ -1,6 +1,5 @@
 package org.lattice.domain.split;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
@@ -31,7 +30,6 @@ import org.lattice.platform.Loop;
 
 /** The map as a row of the root, where all of its changes are made. */
 public final class MapLog implements Feature, Ledger.Listener {
-  private static final int FIRST_FORMAT = 4;
   private static final Set<ByteString> KEYS =
       Set.of(Stored.wrap(Keys.SHARDS.of()), Stored.wrap(Keys.EPOCH.of()));
 
@@ -86,10 +84,6 @@ public final class MapLog implements Feature, Ledger.Listener {
     return Contents.map(ledger.store(), ledger.appliedIndex(), node.map());
   }
 
-  public boolean mayChange() {
-    return ledger.format() >= FIRST_FORMAT;
-  }
-
   /** Whether this node goes by the map as it has been applied, or by a later one. */
   boolean isSaved() {
     return !ShardMap.isNewer(map().stamp(), node.map().stamp());
@@ -118,7 +112,7 @@ public final class MapLog implements Feature, Ledger.Listener {
    * came first.
    */
   public CompletableFuture<Boolean> change(ShardMap next) {
-    checkState(mayChange(), "the upgrade is not finished");
+
     if (isBehind() || !OwnMap.isNamed(next.stamp())) {
       return CompletableFuture.completedFuture(false);
     }

@@ -6,7 +6,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.budget.InvitationCounts;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.NodeCalls;
@@ -58,8 +57,7 @@ public final class SharedInvitations implements Feature {
         INVITED,
         (made, answers) -> {
           remember(made, 0);
-          if (parts.leadership().leader() != null
-              && parts.ledger().format() >= InvitationRows.FIRST_FORMAT) {
+          if (parts.leadership().leader() != null) {
             parts.leadership().send(Stored.write(InvitationRows.of(made, loop.wallMillis())));
           }
           answers.accept(Nothing.getDefaultInstance());
@@ -73,8 +71,7 @@ public final class SharedInvitations implements Feature {
       return;
     }
     recalled = true;
-    if (parts.ledger().shard() == ShardMap.ROOT
-        && parts.ledger().format() >= AccountRows.FORMAT_WITH_PEOPLE) {
+    if (parts.ledger().shard() == ShardMap.ROOT) {
       InvitationRows.forEach(parts.ledger().store(), loop.wallMillis(), this::remember);
       for (int seat : rootsSeats()) {
         var _ =

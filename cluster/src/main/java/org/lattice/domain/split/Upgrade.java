@@ -115,7 +115,6 @@ public final class Upgrade implements Feature {
         .handle((formats, failure) -> failure == null ? formats.getNewest() : 0);
   }
 
-  /** A leader that has gone back to 0.3.0 takes the command for one that writes no rows. */
   private CompletableFuture<Void> raise() {
     if (isFinished()) {
       return completedFuture(null);

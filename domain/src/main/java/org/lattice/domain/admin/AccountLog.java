@@ -1,12 +1,10 @@
 package org.lattice.domain.admin;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.lattice.domain.account.AccountChange;
-import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Spares;
 import org.lattice.domain.ledger.Ledger;
@@ -49,21 +47,6 @@ public final class AccountLog {
             });
   }
 
-  /** For a change that release 0.3.0 would misread: it lets no token expire, and keeps no index. */
-  static <T> CompletableFuture<T> changeOnceUpgraded(
-      DomainAccess domain, Function<AccountChange, T> fill) {
-    return change(
-        domain,
-        change -> {
-          if (requireNonNull(domain.services()).ledger().format()
-              < AccountRows.FORMAT_WITH_PEOPLE) {
-            throw new AccountConflictException(
-                "The operator must first run lattice finish-upgrade.");
-          }
-          return fill.apply(change);
-        });
-  }
-
   static AccountChange begin(Services services) {
     return new AccountChange(services.ledger().store(), services.loop().wallMillis());
   }
@@ -74,9 +57,7 @@ public final class AccountLog {
     for (String name : change.restated()) {
       change.write(AccountRows.sweep(name + "@" + ledger.domain(), ledger.appliedIndex()));
     }
-    if (ledger.format() >= Spares.FIRST_FORMAT) {
-      Spares.addTo(change);
-    }
+    Spares.addTo(change);
     Command command = change.command();
     boolean outlast = change.awaitsEarlierLeaders();
     CompletableFuture<Boolean> logged =

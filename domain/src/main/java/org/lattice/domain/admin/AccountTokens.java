@@ -101,7 +101,7 @@ public final class AccountTokens {
               change -> grant(change, account, token, label, limits);
           return limits.equals(TokenLimits.NONE)
               ? AccountLog.change(services, fill)
-              : AccountLog.changeOnceUpgraded(domain, fill);
+              : AccountLog.change(domain, fill);
         });
   }
 

@@ -183,7 +183,7 @@ public final class Accounts {
 
   /** Gives accounts display names, or with an empty one none. It changes all of them or none. */
   public CompletableFuture<Void> rename(Map<String, String> names) {
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
             domain,
             change -> {
               requireBearer(change);
@@ -200,13 +200,8 @@ public final class Accounts {
 
   /** Takes away the password and every token. This settles a lock. */
   public CompletableFuture<Void> disable(String name) {
-    return update(name, row -> disabled(row.getDeactivated() ? markAsLeft(domain, row) : row))
+    return update(name, row -> disabled(row.getDeactivated() ? row.setLeft(true) : row))
         .thenAccept(_ -> {});
-  }
-
-  static AccountRow.Builder markAsLeft(DomainAccess domain, AccountRow.Builder row) {
-    return row.setLeft(
-        requireNonNull(domain.services()).ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS);
   }
 
   static AccountRow.Builder disabled(AccountRow.Builder row) {
@@ -224,9 +219,7 @@ public final class Accounts {
             row -> {
               boolean left = row.getLeft() && (row.hasIdentity() || !row.getResource().isEmpty());
               Services services = requireNonNull(domain.services());
-              if (row.getDisabled()
-                  && !left
-                  && services.ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS) {
+              if (row.getDisabled() && !left) {
                 row.getEnabledBuilder()
                     .setEpoch(Epochs.setup(services.ledger().store()))
                     .setTimeMs(services.loop().wallMillis());

@@ -45,7 +45,7 @@ public record BlockList(DomainAccess domain, String address) {
   /** One that is newer than a restore has stood since it was made, whatever clock dated that. */
   private Row dated(Row row, long nowMillis) {
     long index = ledger().appliedIndex();
-    return ledger().format() >= 5 && Restores.lieBetween(0, index)
+    return Restores.lieBetween(0, index)
         ? Stored.put(
             row.getKey().toByteArray(),
             Stored.wrap(Blocks.withStoodSince(row.getValue().toByteArray(), nowMillis, index)))
@@ -65,7 +65,7 @@ public record BlockList(DomainAccess domain, String address) {
 
   /** Completes once every shard has it. */
   private CompletableFuture<Boolean> write(Row row) {
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
         domain,
         change -> {
           byte[] old = change.read(row.getKey().toByteArray());

@@ -130,7 +130,7 @@ public final class Groups {
 
   /** Returns whether there was such a group. */
   public CompletableFuture<Boolean> remove(String group) {
-    return AccountLog.changeOnceUpgraded(domain, change -> Resources.GROUPS.remove(change, group))
+    return AccountLog.change(domain, change -> Resources.GROUPS.remove(change, group))
         .thenCompose(found -> replace(group, null, Map.of()).thenApply(_ -> found));
   }
 

@@ -21,11 +21,10 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Store;
 
 /**
- * Adds the {@link NameWords} that earlier releases left out, once none of them can write any more.
- * Each process that leads the root looks through all names once, and logs only what is missing.
+ * Adds the {@link NameWords} that earlier releases left out. Each process that leads the root looks
+ * through all names once, and logs only what is missing.
  */
 public final class NameIndexer {
-  private static final int FIRST_FORMAT = 5;
   private static final int NAMES_PER_STEP = 128;
   private static final long REST_NANOS = 10 * MILLI;
 
@@ -56,9 +55,7 @@ public final class NameIndexer {
   }
 
   private boolean step() {
-    if (isDue() && services.ledger().format() < FIRST_FORMAT) {
-      next.roughlyWithin(SECOND);
-    } else if (isDue()) {
+    if (isDue()) {
       indexSome();
     }
     return false;

@@ -1,7 +1,6 @@
 package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -21,7 +20,6 @@ import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
-import org.lattice.replication.log.StoreFormat;
 
 /** The decisions that only an operator may take. */
 public final class Operator {
@@ -138,9 +136,6 @@ public final class Operator {
                 .read(() -> true)
                 .thenCompose(
                     _ -> {
-                      checkState(
-                          services.ledger().format() > StoreFormat.UNRAISED,
-                          "the upgrade is not finished");
                       check.run();
                       return services.splitOff(shard, parts);
                     }));

@@ -134,7 +134,7 @@ public final class Provisioning {
 
   /** The account stays, disabled, so that nobody else gets its address. */
   public CompletableFuture<Boolean> removeUser(String id) {
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
         domain,
         change -> {
           ResourceRow old = Resources.USERS.find(change::read, id);
@@ -142,7 +142,7 @@ public final class Provisioning {
           if (old != null) {
             AccountRow.Builder row = change.guarded().get(old.getName()).toBuilder();
             setActive(row, false);
-            noteIfLeft(change, old.getName(), row, old);
+            noteIfLeft(row, old);
             change.put(old.getName(), row.clearResource());
             setActiveWhereLinked(change, old, false);
           }
@@ -152,7 +152,7 @@ public final class Provisioning {
 
   private CompletableFuture<Optional<Resource>> put(
       Resources kind, Draft draft, Function<AccountChange, Resource> fill) {
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
         domain,
         change -> {
           if (!Objects.equals(kind.find(change::read, draft.next().getId()), draft.old())) {
@@ -180,13 +180,11 @@ public final class Provisioning {
       row.setIdentity(identity);
     }
     ResourceRow.Builder next = draft.next().toBuilder().setName(name);
-    if (!remembersLeavers()) {
-      next.clearLastExternalId();
-    }
+
     if (user.active() != null) {
       setActive(row, user.active());
     }
-    noteIfLeft(change, name, row, draft.next());
+    noteIfLeft(row, draft.next());
     AccountRow linked =
         identity == null ? setActiveWhereLinked(change, next.build(), user.active()) : null;
     boolean active = !(linked == null || row.hasIdentity() ? row.build() : linked).getDisabled();
@@ -281,27 +279,15 @@ public final class Provisioning {
     } else if (!row.getDisabled()) {
       Accounts.disabled(row).setDeactivated(true);
     } else if (!row.getDeactivated()) {
-      Accounts.markAsLeft(domain, row);
+      row.setLeft(true);
     }
   }
 
-  /**
-   * An account may have no link, and it outlasts its user's record, through a restore too. Before
-   * format 5 only the index can keep the id, even one that an active user's record is losing.
-   */
-  private void noteIfLeft(
-      AccountChange change, String name, AccountRow.Builder row, ResourceRow user) {
-    Optional<String> subject = identities.apply(user).map(Identity::getSubject);
-    boolean hasLeft = AccountRows.hasLeft(row);
-    if (remembersLeavers() && hasLeft) {
-      subject.ifPresent(row::setLeftAs);
-    } else if (!remembersLeavers() && (hasLeft || !user.getLastExternalId().isEmpty())) {
-      subject.ifPresent(id -> Links.leaveWith(change, Links.withoutIssuer(id), name));
+  /** An account may have no link, and it outlasts its user's record, through a restore too. */
+  private void noteIfLeft(AccountRow.Builder row, ResourceRow user) {
+    if (AccountRows.hasLeft(row)) {
+      identities.apply(user).map(Identity::getSubject).ifPresent(row::setLeftAs);
     }
-  }
-
-  private boolean remembersLeavers() {
-    return requireNonNull(domain.services()).ledger().format() >= AccountRows.FORMAT_WITH_LEAVERS;
   }
 
   private Optional<Resource> read(Store store, Resources kind, String id) {

@@ -62,7 +62,7 @@ public final class SignOns {
   /** Returns a token with that secret. Fails with {@link AccountConflictException}. */
   public CompletableFuture<String> signIn(
       Person person, Visit visit, String secret, long expiresMillis) {
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
         domain,
         change -> {
           if (!Expiries.useOnce(change, visit.digest(), visit.forgottenMillis())) {
@@ -104,7 +104,7 @@ public final class SignOns {
           "the subject of %s is in the list twice",
           link.name());
     }
-    return AccountLog.changeOnceUpgraded(
+    return AccountLog.change(
             domain,
             change -> {
               links.forEach(link -> link(change, link, names, removePasswords));
@@ -165,7 +165,7 @@ public final class SignOns {
               .formatted(name));
     }
     if (hasLeft && !to.getDeactivated()) {
-      Accounts.markAsLeft(domain, to);
+      to.setLeft(true);
     }
   }
 

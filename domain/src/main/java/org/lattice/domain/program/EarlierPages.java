@@ -13,7 +13,6 @@ import org.lattice.domain.service.Services;
 
 /** Gets a walk's {@link GivenPages} from whichever copies made or kept them. */
 final class EarlierPages {
-  private static final int FIRST_FORMAT = 5;
   private static final long PATIENCE_NANOS = 500 * MILLI;
   private static final Method<GivenPage, GivenPage> RECALL =
       new Method<>(Kind.GIVEN_PAGES, GivenPage.parser(), GivenPage.parser());
@@ -35,7 +34,7 @@ final class EarlierPages {
   static CompletableFuture<Void> recall(Services services, long last) {
     GivenPages pages = services.inboxes().givenPages();
     long lacking = pages.lacking(last);
-    if (lacking == 0 || services.ledger().format() < FIRST_FORMAT) {
+    if (lacking == 0) {
       return completedFuture(null);
     }
     GivenPage question = GivenPage.newBuilder().setId(lacking).build();

@@ -12,8 +12,6 @@ import org.lattice.domain.ledger.Outbox;
 
 /** Keeps a write that changes a role from adding someone whose removal this copy has yet to get. */
 final class RoleMarks {
-  /** A sibling of release 0.4.0 would take the repeat of a marked write for another request. */
-  private static final int FIRST_FORMAT = 5;
 
   private RoleMarks() {}
 
@@ -38,8 +36,7 @@ final class RoleMarks {
    */
   static boolean isDue(Ledger ledger, Conversation document, Op first, String author) {
     Outbox outbox = ledger.conversation(document.id()).outbox();
-    return ledger.format() >= FIRST_FORMAT
-        && RoleChangeMark.fits(document)
+    return RoleChangeMark.fits(document)
         && first instanceof Op.SetParticipant(String address, Role role)
         && isChange(outbox.roleGiven(author, address), document.role(address), role)
         && !outbox.removersOf(address).contains(author);

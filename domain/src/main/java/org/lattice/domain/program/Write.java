@@ -49,9 +49,6 @@ import org.lattice.platform.Loop;
 public final class Write {
   private static final int NAME_LENGTH = 24;
 
-  /** A sibling of release 0.4.0 knows only one id for a key's message. */
-  private static final int FORMAT_WITH_SUCCESSORS_IDS = 5;
-
   private final DomainAccess domain;
   private final Loop loop;
   private final Caller caller;
@@ -181,7 +178,7 @@ public final class Write {
    * there it gets another id than {@link #messageId}.
    */
   public CompletableFuture<Posted> post(String conversation, long parent, List<Span> spans) {
-    return onceInvited(conversation, this::messageIds)
+    return onceInvited(conversation, (_, document) -> messageIds(document))
         .thenCompose(ids -> post(conversation, parent, spans, ids));
   }
 
@@ -224,13 +221,12 @@ public final class Write {
   }
 
   /** That of a new write, and then the one that its first try may have had instead. */
-  private List<Long> messageIds(Services services, Conversation document) {
+  private List<Long> messageIds(Conversation document) {
     long apart = id("message in " + document.id());
     if (isSaved(document)) {
       return List.of(document.message(apart) == null ? messageId() : apart);
     }
-    return services.ledger().format() >= FORMAT_WITH_SUCCESSORS_IDS
-            && document.attributes().containsKey(Successor.ORIGIN)
+    return document.attributes().containsKey(Successor.ORIGIN)
         ? List.of(apart, messageId())
         : List.of(messageId(), apart);
   }

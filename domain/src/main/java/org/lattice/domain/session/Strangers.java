@@ -102,8 +102,7 @@ public final class Strangers {
   boolean limits(Delta delta, ByteString tokenKey) {
     for (Op op : delta.ops()) {
       if (invitationIn(op, delta) != null) {
-        return ledger.format() >= AccountRows.FORMAT_WITH_PEOPLE
-            && !isExempt(delta.writer().author(), tokenKey);
+        return !isExempt(delta.writer().author(), tokenKey);
       }
     }
     return false;

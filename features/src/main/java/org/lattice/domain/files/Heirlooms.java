@@ -32,8 +32,6 @@ import org.lattice.protocol.proto.FederationProto.FileAnswer;
 
 /** The files that a successor takes over from its origin, which may be in another shard. */
 final class Heirlooms {
-  /** A node of release 0.4.0 would hand a claimed origin's file over unchecked. */
-  private static final int FORMAT_THAT_CHECKS_CLAIMS = 5;
 
   private static final Method<FileQuestion, FileChunk> CHUNK =
       new Method<>(Kind.FILE_CHUNK, FileQuestion.parser(), FileChunk.parser());
@@ -121,8 +119,7 @@ final class Heirlooms {
    */
   DueRow withOrigin(FileId id, DueRow due) {
     String domain = parts.ledger().domain();
-    if (parts.ledger().format() < FORMAT_THAT_CHECKS_CLAIMS
-        || !due.getOrigin().isEmpty()
+    if (!due.getOrigin().isEmpty()
         || !Names.isHostedBy(id.conversation(), domain)
         || !Names.isAddress(due.getAuthor())
         || !Names.isAt(due.getAuthor(), domain)) {

@@ -98,7 +98,6 @@ public final class ShardFiles implements Feature {
 
   /** Nothing is asked of the source if the file is refused for its stated size. */
   public CompletableFuture<Upload.Kept> upload(Upload.Terms terms, Pieces source) {
-    requireFormat();
     if (!ofAccounts.take(terms.payer())) {
       throw new UnavailableException("you have " + MOST_UPLOADS_OF_ONE + " uploads under way");
     }
@@ -171,7 +170,6 @@ public final class ShardFiles implements Feature {
    * no domain has it.
    */
   public CompletableFuture<Optional<FileRow>> await(FileId id, String name, long patienceNanos) {
-    requireFormat();
     CompletableFuture<Optional<FileRow>> result = parts.calls().start();
     look(id, name, parts.loop().nanos() + patienceNanos, result);
     return result;
@@ -204,7 +202,7 @@ public final class ShardFiles implements Feature {
     Map<String, String> names = new LinkedHashMap<>();
     named.forEach(file -> names.put(file.digest(), file.name()));
     names.keySet().removeIf(digest -> !isNew(bequest, digest));
-    if (names.isEmpty() || ledger.format() < FileRows.FIRST_FORMAT) {
+    if (names.isEmpty()) {
       return completedFuture(true);
     }
     String successor = bequest.successor();
@@ -239,12 +237,6 @@ public final class ShardFiles implements Feature {
         .flatMap(digest -> Stream.ofNullable(bequest.sizes().get(digest)))
         .mapToLong(size -> size)
         .toArray();
-  }
-
-  private void requireFormat() {
-    if (ledger.format() < FileRows.FIRST_FORMAT) {
-      throw new NotHereYetException("files need the operator to finish this domain's upgrade");
-    }
   }
 
   private void wanted(FileQuestion question, Consumer<Fetching> answers) {
@@ -318,15 +310,13 @@ public final class ShardFiles implements Feature {
       fetches.close();
     }
 
-    /** Until its upgrade is finished, a domain is as silent about files as release 0.3.0. */
     private void receive(PeerChannel peer, Packet packet) {
-      if (ledger.format() >= FileRows.FIRST_FORMAT) {
-        Supply supply =
-            supplies.computeIfAbsent(peer, _ -> new Supply(scope, ledger, files, fetches, peer));
-        packet.getFileRequestsList().forEach(supply::receive);
-        packet.getFileAnswersList().forEach(answer -> fetches.receive(peer.peer(), answer));
-        packet.getFilePiecesList().forEach(piece -> fetches.receive(peer.peer(), piece));
-      }
+
+      Supply supply =
+          supplies.computeIfAbsent(peer, _ -> new Supply(scope, ledger, files, fetches, peer));
+      packet.getFileRequestsList().forEach(supply::receive);
+      packet.getFileAnswersList().forEach(answer -> fetches.receive(peer.peer(), answer));
+      packet.getFilePiecesList().forEach(piece -> fetches.receive(peer.peer(), piece));
     }
   }
 }

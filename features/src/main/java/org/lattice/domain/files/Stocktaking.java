@@ -22,9 +22,8 @@ import org.lattice.protocol.Segment;
  * 0.4.0 forgot those that nobody offered when it asked, and earlier ones noted none.
  */
 final class Stocktaking {
-  static final int FIRST_FORMAT = 5;
 
-  /** Between looks at the format, and between notes of how far it has come. */
+  /** Before it begins, and between notes of how far it has come. */
   private static final long GAP_NANOS = 10 * SECOND;
 
   private final Loop loop;
@@ -59,9 +58,7 @@ final class Stocktaking {
 
   private void resume() {
     byte[] row = ledger.store().get(Keys.FILE_STOCKTAKING.of());
-    if (ledger.format() < FIRST_FORMAT) {
-      start();
-    } else if (row == null || row.length > 0) {
+    if (row == null || row.length > 0) {
       after = row == null ? "" : new String(row, UTF_8);
       notedNanos = loop.nanos();
       carryOn();

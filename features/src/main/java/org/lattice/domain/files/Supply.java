@@ -97,8 +97,7 @@ final class Supply {
       }
       Attachment named = Attachment.find(ledger.documents().of(copy), id.digest());
       if (named == null) {
-        return ledger.format() >= Stocktaking.FIRST_FORMAT
-            && Stocktaking.isAhead(ledger, id.conversation());
+        return Stocktaking.isAhead(ledger, id.conversation());
       }
       name = named.name();
     }

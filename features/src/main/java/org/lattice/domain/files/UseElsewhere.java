@@ -30,7 +30,6 @@ import org.lattice.platform.LruMap;
 final class UseElsewhere {
   private static final Method<FileUse, FileUse> ADDED =
       new Method<>(Kind.FILE_USE, FileUse.parser(), FileUse.parser());
-  private static final int FIRST_FORMAT = 5;
   private static final int MOST_PAYERS = 1024;
 
   /** After so long a shard's last answer counts, so that no other stops with it. */
@@ -81,9 +80,7 @@ final class UseElsewhere {
 
   /** Whether other shards count against the same quota. */
   boolean isShared(String payer) {
-    return !parts.gathering().isAlone()
-        && ledger.format() >= FIRST_FORMAT
-        && !payer.equals(FileStore.PAID);
+    return !parts.gathering().isAlone() && !payer.equals(FileStore.PAID);
   }
 
   /**
@@ -125,7 +122,7 @@ final class UseElsewhere {
   /** To be logged with each rise of this shard's count. */
   Stream<Row> adding(String payer, long bytes) {
     long sum = addedBy(ledger.shard(), payer) + bytes;
-    return bytes == 0 || ledger.format() < FIRST_FORMAT
+    return bytes == 0
         ? Stream.empty()
         : Stream.of(Stored.put(key(ledger.shard(), payer), Stored.wrap(Longs.toByteArray(sum))));
   }

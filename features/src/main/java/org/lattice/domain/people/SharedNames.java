@@ -37,7 +37,6 @@ import org.lattice.platform.Rank;
 /** Any shard's way to the names of a conversation's people in other domains. */
 public final class SharedNames implements Feature {
   private static final long PATIENCE_NANOS = 3 * SECOND;
-  private static final int FORMAT_WITH_UNNAMED = 5;
   private static final Method<NamesQuestion, KnownNames> OWN = method(Kind.OWN_NAMES);
   private static final Method<NamesQuestion, KnownNames> FOREIGN = method(Kind.FOREIGN_NAMES);
 
@@ -113,17 +112,14 @@ public final class SharedNames implements Feature {
   /** Whether asking again may yet bring the name of one of these participants. */
   boolean lacksAny(String conversation, KnownNames told, Set<String> addresses) {
     List<String> untold = told.getUntoldList();
-    return ledger.format() >= FORMAT_WITH_UNNAMED
-        && !untold.contains(Names.hostOf(conversation))
+    return !untold.contains(Names.hostOf(conversation))
         && Sets.difference(addresses, NameExchange.everyone(told).keySet()).stream()
             .map(Names::domainOf)
             .anyMatch(home -> !home.equals(ledger.domain()) && !untold.contains(home));
   }
 
   public CompletableFuture<KnownNames> told(String conversation, boolean mayBeOld) {
-    if (ledger.format() < AccountRows.FORMAT_WITH_PEOPLE) {
-      return completedFuture(KnownNames.getDefaultInstance());
-    }
+
     var question =
         NamesQuestion.newBuilder().setConversation(conversation).setMayBeOld(mayBeOld).build();
     return (ledger.shard() == ShardMap.ROOT

@@ -91,9 +91,7 @@ public final class Standings implements Feature, Ledger.Listener {
 
   @Override
   public void applied(Command command) {
-    if (command.getRaisedFormat() != 0) {
-      sweeps.wake();
-    }
+
     for (Row row : command.getRows().getRowsList()) {
       if (Sweeps.owns(row)) {
         sweeps.wake();

@@ -39,7 +39,7 @@ public final class Sweeps implements Standings.Table {
   @Override
   public boolean rewind() {
     byte[] swept = ledger.store().get(Keys.SWEPT.of());
-    if (swept == null || (swept.length == 0 && ledger.format() >= FORMAT_WITH_HEIRS)) {
+    if (swept == null || swept.length == 0) {
       sweepEarlierRelease();
     }
     from = Keys.SWEEP.of();
@@ -84,11 +84,11 @@ public final class Sweeps implements Standings.Table {
 
   /** Only a leader is sure to have applied all that the earlier release logged. */
   private void sweepEarlierRelease() {
-    long format = ledger.format() < FORMAT_WITH_HEIRS ? 0 : FORMAT_WITH_HEIRS;
-    byte[] mark = format == 0 ? Keys.NOTHING : new byte[] {FORMAT_WITH_HEIRS};
+    byte[] mark = {FORMAT_WITH_HEIRS};
     List<Row> rows = new ArrayList<>(List.of(Stored.put(Keys.SWEPT.of(), Stored.wrap(mark))));
     if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
-      rows.add(Stored.put(Keys.SWEEP.of(format, EVERYONE), Stored.wrap(Keys.INBOX.of())));
+      rows.add(
+          Stored.put(Keys.SWEEP.of(FORMAT_WITH_HEIRS, EVERYONE), Stored.wrap(Keys.INBOX.of())));
     }
     leader.accept(Stored.write(rows));
   }

@@ -53,7 +53,6 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   public static final int MOST_BUSY = 100;
 
   private static final String RECOVERING = "the server is recovering from a backup";
-  private static final int FORMAT_WITH_CATCH_UPS = 5;
   private static final long CONFIRMATION_NANOS = 12 * SECOND;
   private static final long HOST_HEAD_NANOS = 5 * SECOND;
 
@@ -286,9 +285,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
   }
 
   private void noteCatchUp(String host) {
-    if (ledger.format() >= FORMAT_WITH_CATCH_UPS
-        && hosts.wasSteadyIn(host, era.getAsInt())
-        && lacksCatchUp(host)) {
+    if (hosts.wasSteadyIn(host, era.getAsInt()) && lacksCatchUp(host)) {
       long index = ledger.appliedIndex();
       List<Row> rows = new ArrayList<>(List.of(Restores.caughtUp(host, index, era.getAsInt())));
       Leader leader = leadership.leader();
@@ -321,9 +318,7 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void applied(Command command) {
-    if (command.getRaisedFormat() != 0) {
-      hosts.everSteady().forEach(this::noteCatchUp);
-    }
+
     Invitations.forEachArrived(command, (_, conversation) -> waits.wake(conversation));
   }
 

@@ -5,7 +5,6 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.collect.Sets;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -93,9 +92,6 @@ final class HostStates {
   }
 
   /** The hosts of which nothing was missing at some time since this node started. */
-  List<String> everSteady() {
-    return steadyEras.keySet().stream().sorted().toList();
-  }
 
   /** Whether it was in this era. An override may lose what had arrived, while the node runs on. */
   boolean wasSteadyIn(String host, int era) {

@@ -19,7 +19,6 @@ import org.lattice.domain.proto.LedgerProto.Row;
  * that we hold then it lost the last, so one comparison on each connection shows that.
  */
 final class LatestChange {
-  private static final int FIRST_FORMAT = 5;
 
   private final Ledger ledger;
   private final Link link;
@@ -106,7 +105,7 @@ final class LatestChange {
 
   /** What must be stored with the next position. */
   Optional<Row> row() {
-    return ledger.format() < FIRST_FORMAT || conversation.equals(stored())
+    return conversation.equals(stored())
         ? Optional.empty()
         : Optional.of(Stored.put(key, ByteString.copyFromUtf8(conversation)));
   }

@@ -92,7 +92,7 @@ final class Intake implements Rounds.Source {
   private final Alarm rest;
 
   private final RoundSpacing spacing;
-  private final Headroom headroom;
+
   private final Stage waits;
   private final Commons.Stake stake;
 
@@ -123,7 +123,7 @@ final class Intake implements Rounds.Source {
   private record Key(String conversation, WriterId writer) {}
 
   /** {@code work} is what a delta takes besides its size, counted as so many more bytes. */
-  private record Waiting(Order order, long work, long reservedBulk) {
+  private record Waiting(Order order, long work) {
     long cost() {
       return order.getDelta().size() + work;
     }
@@ -204,7 +204,7 @@ final class Intake implements Rounds.Source {
     this.waits = term.loop().meters().stage("wait_to_be_ordered");
     this.stake = term.buffer("intake", TOTAL_BYTES);
     this.takesEdits = takesEdits;
-    this.headroom = new Headroom(term.ledger(), term.rounds());
+
     this.sweep = new Alarm(term.loop(), this::sweep);
     this.rest = new Alarm(term.loop(), this::spacingEnded);
     this.restEndNanos = term.loop().nanos();
@@ -242,7 +242,7 @@ final class Intake implements Rounds.Source {
     Conversation document = term.ledger().documents().of(copy);
     long saved = document.lastNumber(delta.writer());
     while (!queue.waiting.isEmpty() && queue.waiting.firstKey() <= saved) {
-      drop(queue);
+      take(queue);
     }
     queue.proposed = Math.max(queue.proposed, saved);
     queue.received = Math.max(queue.received, saved);
@@ -257,22 +257,12 @@ final class Intake implements Rounds.Source {
         && number <= queue.proposed + MOST_AHEAD
         && !queue.waiting.containsKey(number)
         && hasRoom(queue, number)) {
-      long bulk = headroom.needed(document, delta);
-      if (!headroom.reserve(document, bulk)) {
-        // A refusal out of turn would let the next one pass those before it.
-        if (number == saved + 1 && !early) {
-          headroom.refuse(copy, delta);
-          if (proof == null) {
-            keep(copy, delta);
-          }
-        }
-        return null;
-      }
+
       Order.Builder order = order(delta, document.keyTimeMillis());
       if (proof != null) {
         order.setProof(proof);
       }
-      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta), bulk));
+      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta)));
       waits.begin(delta.writer().id() + number);
       Tracing.mark(term.loop(), Probe.LINED_UP, delta);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
@@ -367,7 +357,7 @@ final class Intake implements Rounds.Source {
     }
     stopFollowing(queue);
     while (!queue.waiting.isEmpty()) {
-      Order order = drop(queue);
+      Order order = take(queue).order();
       if (!order.hasProof()) {
         term.rounds().add(command(copy.id(), order));
       }
@@ -506,11 +496,7 @@ final class Intake implements Rounds.Source {
       waits.end(queue.writer.id() + queue.proposed);
       term.rounds().traced().add(Sampling.id(queue.writer.id(), queue.proposed));
       added += next.cost();
-      long bulk = next.reservedBulk();
-      term.rounds()
-          .add(
-              command(queue.conversation, next.order()),
-              bulk == 0 ? null : () -> headroom.release(queue.conversation, bulk));
+      term.rounds().add(command(queue.conversation, next.order()));
     }
     if (added > 0) {
       queue.progressNanos = term.loop().nanos();
@@ -553,14 +539,8 @@ final class Intake implements Rounds.Source {
   private void empty(WriterQueue queue) {
     stopFollowing(queue);
     while (!queue.waiting.isEmpty()) {
-      drop(queue);
+      take(queue);
     }
-  }
-
-  private Order drop(WriterQueue queue) {
-    Waiting next = take(queue);
-    headroom.release(queue.conversation, next.reservedBulk());
-    return next.order();
   }
 
   private Waiting take(WriterQueue queue) {
@@ -604,7 +584,11 @@ final class Intake implements Rounds.Source {
 
   private Order.Builder order(Delta delta, long lastKeyMillis) {
     Order.Builder order = Order.newBuilder().setDelta(delta.bytes());
-    headroom.limit(order);
+    // The log keeps a hosted conversation within what the smallest node can hold.
+    long mostBulk = term.ledger().cache().commons().smallest().hostedBulkBytes();
+    if (mostBulk != Long.MAX_VALUE) {
+      order.setMostBulk(mostBulk);
+    }
     return time.stamp(order, lastKeyMillis);
   }
 

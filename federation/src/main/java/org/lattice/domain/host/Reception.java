@@ -37,8 +37,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * senders about refusals. The acknowledgement itself is the pushed entry.
  */
 public final class Reception implements Ledger.Listener {
-  /** From this format on, every node that may lead obeys a submitted delta's {@code follows}. */
-  public static final int FORMAT_THAT_KEEPS_ORDER = 5;
 
   private static final int OUTSIDER_FAVOURS = 4;
   private static final int DOMAIN_DELTAS_PER_SECOND = 100_000;

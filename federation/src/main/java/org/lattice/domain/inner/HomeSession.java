@@ -27,7 +27,6 @@ import org.lattice.trust.proto.TrustProto.Vouching;
  * takes the answer of the one that leads. Without a session none of that home's peers is connected.
  */
 final class HomeSession {
-  private static final int FIRST_FORMAT_WITH_CLOCK = 5;
 
   private final HomeLink owner;
   private final LeaderTerm term;
@@ -176,9 +175,7 @@ final class HomeSession {
 
   private void stamp(Batch.Builder batch) {
     owner.stamp(batch.setHome(state.getHome()));
-    if (term.ledger().format() >= FIRST_FORMAT_WITH_CLOCK) {
-      batch.setOwnClockMs(term.loop().wallMillis());
-    }
+    batch.setOwnClockMs(term.loop().wallMillis());
     batch.setFull(
         toldRecovered != null && !toldRecovered.getAll() && !term.rounds().hasRoom(false));
   }

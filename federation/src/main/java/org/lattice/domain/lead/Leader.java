@@ -90,6 +90,10 @@ public final class Leader implements Ledger.Listener {
     var room =
         settings.commons().join("rounds", settings.budget().buffer(Rounds.NODE_BYTES), scope);
     Rounds rounds = new Rounds(scope, environment.log(), settings.roundNanos(), format, room);
+    if (!ledger.isBlank() && format < Stored.EARLIEST_WRITTEN_FORMAT) {
+      rounds.raiseFormat(Stored.EARLIEST_WRITTEN_FORMAT);
+      rounds.add(Stored.write(List.of()));
+    }
     ledger
         .cache()
         .restores()

@@ -8,11 +8,9 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
@@ -24,7 +22,6 @@ import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
-import org.lattice.domain.host.Reception;
 import org.lattice.domain.inner.Arrivals;
 import org.lattice.domain.inner.Junction;
 import org.lattice.domain.ledger.DomainLevels;
@@ -58,9 +55,6 @@ import org.lattice.trust.proto.TrustProto.Vouching;
 /** A leader's dealings with other domains. It gives each part of a packet to whoever acts on it. */
 final class Peers implements Outside, Links.Handler {
   private static final long SWEEP_NANOS = 60 * SECOND;
-
-  /** The peers that have been told on their connection that this host keeps their order. */
-  private final Set<String> offeredOrder = new HashSet<>();
 
   private final LeaderTerm term;
   private final SignerGate signerGate;
@@ -218,16 +212,9 @@ final class Peers implements Outside, Links.Handler {
     }
     host.subscription().connected();
     host.submitter().connected();
-    offeredOrder.remove(link.peer());
-    offerOrder(link);
+    link.out().setKeepsOrder(true);
     host.checkKey();
     recovery.connected(link);
-  }
-
-  private void offerOrder(Link link) {
-    if (ledger.format() >= Reception.FORMAT_THAT_KEEPS_ORDER && offeredOrder.add(link.peer())) {
-      link.out().setKeepsOrder(true);
-    }
   }
 
   @Override
@@ -340,9 +327,7 @@ final class Peers implements Outside, Links.Handler {
     if (packet.getRenewedHeadsCount() > 0) {
       host.heads().receive(packet.getRenewedHeadsList());
     }
-    if (packet.hasSubmission()) {
-      offerOrder(link); // The upgrade may have been finished since the connection began.
-    }
+
     if (packet.getKeepsOrder()) {
       host.submitter().hostKeepsOrder();
     }

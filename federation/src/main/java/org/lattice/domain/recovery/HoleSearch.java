@@ -26,7 +26,6 @@ import org.lattice.protocol.Signatures;
  * Patcher}. Every node does so after its start, since each one's blocks end elsewhere.
  */
 public final class HoleSearch {
-  private static final int FIRST_FORMAT = 5;
   private static final int ROWS_PER_STEP = 256;
   private final Loop loop;
   private final Ledger ledger;
@@ -43,12 +42,12 @@ public final class HoleSearch {
 
   public void start() {
     if (ledger.store().get(Keys.RESTORED.of()) != null) {
-      loop.schedule(10 * SECOND, this::beginIfUpgraded);
+      loop.schedule(10 * SECOND, this::beginOnceRecovered);
     }
   }
 
-  private void beginIfUpgraded() {
-    if (ledger.format() < FIRST_FORMAT || ledger.isRecovering()) {
+  private void beginOnceRecovered() {
+    if (ledger.isRecovering()) {
       start();
     } else {
       new BackgroundWork(loop).add(() -> cut.isEmpty() ? list() : read(), () -> false);

@@ -32,11 +32,6 @@ import org.lattice.platform.Store;
  * generation. Release 0.2.0 wrote one byte, which names none.
  */
 public final class AccountRows {
-  /** From this format on, tokens may expire, and accounts have links, resources and names. */
-  public static final int FORMAT_WITH_PEOPLE = 4;
-
-  /** From this one on, a deactivation is remembered while the operator has the account disabled. */
-  public static final int FORMAT_WITH_LEAVERS = 5;
 
   /** In the trace of a limited token that only a restore has ended. No account reaches it. */
   public static final long NO_GENERATION = Long.MAX_VALUE;

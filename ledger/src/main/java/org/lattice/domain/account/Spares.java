@@ -12,7 +12,6 @@ import org.lattice.domain.proto.LedgerProto.Row;
  * shard keeps them with the accounts, so a root that has gone back can make those writes again.
  */
 public final class Spares {
-  public static final int FIRST_FORMAT = 5;
 
   private static final ByteString TABLE = Stored.wrap(Keys.SPARE.of());
   private static final List<ByteString> KEPT =

@@ -16,7 +16,6 @@ import org.lattice.protocol.Version;
 
 /** Which files of its conversations a shard has, and which it lacks. */
 public final class FileRows {
-  public static final int FIRST_FORMAT = 4;
 
   static final byte ENDED = Keys.FILE_ENDED.of()[0];
 

@@ -34,6 +34,12 @@ public final class Stored {
    */
   public static final int FORMAT = StoreFormat.NEWEST;
 
+  /**
+   * The earliest format that a leader writes: that of the release before, the only one that may run
+   * beside this. Earlier ones are still read.
+   */
+  public static final int EARLIEST_WRITTEN_FORMAT = 5;
+
   private static final int OLDEST_FORMAT = 1;
 
   private Stored() {}

@@ -18,11 +18,10 @@ import org.lattice.node.http.HttpException;
 
 /**
  * What markup reads as. A repeat is known by its delta, and release 0.4.0 read some markup
- * otherwise. So a write with a key is read its way while such a node may get the repeat, and a
- * repeat is recognised in either reading for ever. Any later change of a reading needs the same.
+ * otherwise. So a repeat is recognised in either reading for ever. Any later change of a reading
+ * needs the same.
  */
 record Readings(Supplier<List<Span>> present, Supplier<List<Span>> earlier) {
-  private static final int PRESENT_FORMAT = 5;
 
   static Readings ofMarkdown(String markdown) {
     return new Readings(
@@ -70,16 +69,16 @@ record Readings(Supplier<List<Span>> present, Supplier<List<Span>> earlier) {
     }
   }
 
-  Read read(boolean hasKey, int format) {
+  Read read(boolean hasKey) {
     Optional<List<Span>> old = hasKey ? attempt(earlier) : Optional.empty();
     if (old.isEmpty()) {
       return Read.of(present.get());
     }
     try {
       List<List<Span>> forms = Stream.of(present.get(), old.get()).distinct().toList();
-      return new Read(format < PRESENT_FORMAT ? forms.reversed() : forms, null);
+      return new Read(forms, null);
     } catch (HttpException | IllegalArgumentException refusal) {
-      return new Read(List.of(old.get()), format < PRESENT_FORMAT ? null : refusal);
+      return new Read(List.of(old.get()), refusal);
     }
   }
 

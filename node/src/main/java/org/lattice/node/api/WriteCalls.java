@@ -379,9 +379,7 @@ final class WriteCalls {
     boolean isShort = call.request().bodyBytes() <= SHORT_MARKUP_BYTES;
     Worker worker = isShort ? call.server().renderer() : call.server().parser();
     boolean hasKey = call.request().header(KEY_HEADER) != null;
-    return call.domain()
-        .call(services -> CompletableFuture.completedFuture(services.ledger().format()))
-        .thenCompose(format -> worker.runFor(call.address(), () -> readings.read(hasKey, format)));
+    return worker.runFor(call.address(), () -> readings.read(hasKey));
   }
 
   private static VisibleEdit visible(Edit edit) {

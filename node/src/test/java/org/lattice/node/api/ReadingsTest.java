@@ -12,43 +12,43 @@ import org.lattice.document.Attributes;
 import org.lattice.document.Span;
 import org.lattice.domain.program.DeniedException;
 
-/** Writes under one key, before and after an upgrade from 0.4.0 is finished. */
+/** Writes under one key, which release 0.4.0 may have saved. */
 class ReadingsTest {
   private static final Readings BADGE = Readings.ofMarkdown("[![up](https:badge)](https:run)");
 
   private @Nullable List<Span> saved;
 
   @Test
-  void aWriteIsReadAsTheLastReleaseReadsItAndItsRepeatIsKnownForEver() {
+  void theRepeatOfAWriteThatWasReadOtherwiseIsKnownForEver() {
     List<Span> old = List.of(new Span("up", Attributes.of("link", "https:badge")));
 
-    assertThat(write(BADGE, 4)).isCompletedWithValue(old);
-    assertThat(write(BADGE, 5)).isCompletedWithValue(old);
-    assertThat(write(Readings.ofMarkdown("[![down](https:badge)](https:run)"), 5).exceptionNow())
+    saved = old;
+    assertThat(write(BADGE)).isCompletedWithValue(old);
+    assertThat(write(Readings.ofMarkdown("[![down](https:badge)](https:run)")).exceptionNow())
         .hasMessage("reused");
   }
 
   @Test
-  void afterwardsOrWithoutAKeyItIsReadWhole() {
+  void aNewWriteIsReadWholeWithAKeyOrWithout() {
     List<Span> whole = BADGE.present().get();
 
-    assertThat(BADGE.read(false, 4).forms()).containsExactly(whole);
-    assertThat(write(BADGE, 5)).isCompletedWithValue(whole);
-    assertThat(write(BADGE, 4)).isCompletedWithValue(whole);
+    assertThat(BADGE.read(false).forms()).containsExactly(whole);
+    assertThat(write(BADGE)).isCompletedWithValue(whole);
+    assertThat(write(BADGE)).isCompletedWithValue(whole);
   }
 
   @Test
   void whatIsRefusedNowPassesOnlyAsARepeat() {
     Readings doubled = Readings.ofHook(() -> "{\"text\":\"a\",\"text\":\"b\"}");
-    assertThat(write(doubled, 5).exceptionNow()).hasMessageContaining("Duplicate");
+    assertThat(write(doubled).exceptionNow()).hasMessageContaining("Duplicate");
 
     saved = List.of(new Span("b", Attributes.NONE));
-    assertThat(write(doubled, 5)).isCompletedWithValue(saved);
+    assertThat(write(doubled)).isCompletedWithValue(saved);
   }
 
-  private CompletableFuture<List<Span>> write(Readings readings, int format) {
+  private CompletableFuture<List<Span>> write(Readings readings) {
     return readings
-        .read(true, format)
+        .read(true)
         .write(
             () -> completedFuture(saved != null),
             spans -> {

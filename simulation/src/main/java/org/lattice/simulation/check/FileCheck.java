@@ -64,7 +64,7 @@ public final class FileCheck {
     for (SimulatedDomain domain : federation.domains()) {
       Optional<String> reader =
           history.document().participants().keySet().stream()
-              .filter(address -> Names.isAt(address, domain.name()) && canTell(domain, file))
+              .filter(address -> Names.isAt(address, domain.name()))
               .min(comparingLong(history::addedAt));
       for (int seat = 0; reader.isPresent() && seat < ShardMap.SEATS; seat++) {
         String where =
@@ -112,19 +112,6 @@ public final class FileCheck {
   private boolean mustKeep(SimulatedDomain domain, Kept file) {
     return domain.name().equals(file.domain())
         && checker.restores(file.domain()) == file.restores();
-  }
-
-  /** Until its upgrade is finished a domain is silent about files, and the others wait for it. */
-  private boolean canTell(SimulatedDomain domain, Kept file) {
-    SimulatedDomain host = federation.domain(Names.hostOf(file.history().id()));
-    return mustKeep(domain, file)
-        || (mustKeep(host, file) && hasFiles(domain))
-        || federation.domains().stream().allMatch(FileCheck::hasFiles);
-  }
-
-  private static boolean hasFiles(SimulatedDomain domain) {
-    return requireNonNull(domain.leader().domain().services()).ledger().format()
-        >= FileRows.FIRST_FORMAT;
   }
 
   private static CompletableFuture<Optional<ByteString>> download(

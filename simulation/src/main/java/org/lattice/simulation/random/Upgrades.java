@@ -18,8 +18,8 @@ import org.lattice.document.Restriction;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.setup.Settings;
-import org.lattice.replication.log.StoreFormat;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 
@@ -49,7 +49,7 @@ final class Upgrades {
   Upgrades(long seed) {
     dice = new Dice(new SplittableRandom(Long.reverse(seed)).split());
     unfinished = dice.oneIn(RUNS_PER_UPGRADE);
-    firstFormat = dice.between(StoreFormat.UNRAISED, StoreFormat.NEWEST - 1);
+    firstFormat = dice.between(Stored.EARLIEST_WRITTEN_FORMAT, Stored.FORMAT - 1);
     wishes = dice.oneIn(unfinished ? 2 : 4);
     Dice more = new Dice(new SplittableRandom(~seed).split());
     controls = wishes && more.oneIn(2) ? more : null;
