@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.lattice</groupId>
-      <artifactId>lattice-features</artifactId>
+      <artifactId>lattice-ledger</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -17,7 +17,7 @@ import org.lattice.document.Mentions;
 import org.lattice.document.Role;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
-import org.lattice.domain.inbox.Notice;
+import org.lattice.domain.news.Notice;
 import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.proto.ClientProto.Cursor;

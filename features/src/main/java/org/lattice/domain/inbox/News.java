@@ -27,6 +27,8 @@ import org.lattice.domain.ledger.Declining;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.news.NewsMark;
+import org.lattice.domain.news.Notice;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;

@@ -6,7 +6,7 @@ import com.google.common.collect.RangeMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.inbox.NewsMark;
+import org.lattice.domain.news.NewsMark;
 import org.lattice.domain.proto.GatherProto.NewsBookmark;
 import org.lattice.domain.shard.ShardKey;
 

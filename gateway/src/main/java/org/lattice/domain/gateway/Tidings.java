@@ -3,7 +3,7 @@ package org.lattice.domain.gateway;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.inbox.Notice;
+import org.lattice.domain.news.Notice;
 
 /**
  * Which inbox news a client takes. That a conversation has changed is told once, until the client

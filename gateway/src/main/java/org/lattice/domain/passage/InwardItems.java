@@ -5,8 +5,8 @@ import org.lattice.document.Delta;
 import org.lattice.document.Levels;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Names;
-import org.lattice.domain.inbox.NewsMark;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.news.NewsMark;
 import org.lattice.domain.proto.PassageProto.Inward;
 import org.lattice.domain.proto.PassageProto.NewsPlace;
 

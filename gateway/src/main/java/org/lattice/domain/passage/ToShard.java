@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
-import org.lattice.domain.inbox.NewsMark;
+import org.lattice.domain.news.NewsMark;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Status;

@@ -13,7 +13,7 @@ import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Update;
-import org.lattice.domain.inbox.Notice;
+import org.lattice.domain.news.Notice;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.InboxNews;

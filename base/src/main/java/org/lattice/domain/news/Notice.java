@@ -1,4 +1,4 @@
-package org.lattice.domain.inbox;
+package org.lattice.domain.news;
 
 import org.lattice.protocol.proto.ClientProto.InboxNews;
 

@@ -1,4 +1,4 @@
-package org.lattice.domain.inbox;
+package org.lattice.domain.news;
 
 /** A place in a shard's log. It means the same at each of its copies, and at its children's. */
 public record NewsMark(long era, long index) implements Comparable<NewsMark> {

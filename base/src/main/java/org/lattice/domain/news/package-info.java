@@ -1,0 +1,2 @@
+/** What a shard tells a gateway about inboxes. */
+package org.lattice.domain.news;
