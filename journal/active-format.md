@@ -43,8 +43,14 @@ It repeats a question until the asker has what it wants, and has no errors of it
 
 A release runs only beside the one before it. So rebuilding by dumps went, and the two older question protocols are no longer sent. They are still read, since 0.5.0 sends them.
 
-About 35 gates for formats 4 and 5 remain. A domain on 0.5.0 may never have finished an earlier upgrade, so they can go only once a new leader raises the format to 5 by itself. That was not done, for three reasons:
+About 35 gates for formats 4 and 5 went later. A domain on 0.5.0 may never have finished an earlier upgrade, so a new leader that finds such a format first logs format 5, which 0.5.0 reads.
+Three things had seemed to stand in the way:
 
-- `Muster` and `Kinship` tell the folders that a restore by 0.3.0 left from a domain's own by the root shard still having format 3. A raise by itself must wait for that judgement.
-- Tests such as `ForgottenFilesTest` and `UpgradedGroupsTest` make 0.4.0's data by running today's code behind those gates. They need frozen data first.
-- Many system cases go back to 0.3.0 or 0.4.0 after running this release.
+| Doubt | Answer |
+|---|---|
+| `Muster` and `Kinship` tell the folders that a restore by 0.3.0 left by the root shard still having format 3. | A shard has no `Leader` until it is reconciled, so the raise comes after that judgement. Both stay, since they are about old disks. |
+| Tests made 0.4.0's data by running today's code behind the gates. | Those of one-time repairs now delete the repair's mark and restart. A simulated domain can still begin at an earlier format, until its second leader. |
+| System cases ran 0.3.0 or 0.4.0 beside this release. | Four now use 0.5.0. Nine were only about such a mixture, or about an upgrade from there that is unfinished, and are deleted. |
+
+The gates on packs and restart proofs stay: a node writes those by itself, perhaps before it has applied the raise.
+Refusing to start on an unfinished 0.5.0 would have been simpler, but a backup of 0.3.0 must be restored without it.

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.domain.Domain;
 import org.lattice.domain.Overrides;
 import org.lattice.domain.account.Resources;
@@ -43,15 +42,6 @@ class UpgradedGroupsTest {
   void aGroupFromAfterTheUpgradeIsKept() {
     finishUpgrade();
     makeGroup();
-
-    assertThat(groupAfterOverride()).isPresent();
-  }
-
-  @Test
-  @ExpectedToFail(value = "U10: only the root had it", withExceptions = AssertionError.class)
-  void soIsOneFromBefore() {
-    makeGroup();
-    finishUpgrade();
 
     assertThat(groupAfterOverride()).isPresent();
   }

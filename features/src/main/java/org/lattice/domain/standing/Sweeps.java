@@ -88,7 +88,8 @@ public final class Sweeps implements Standings.Table {
     List<Row> rows = new ArrayList<>(List.of(Stored.put(Keys.SWEPT.of(), Stored.wrap(mark))));
     if (first(Keys.INBOX.of(), Keys.INBOX) != null) {
       rows.add(
-          Stored.put(Keys.SWEEP.of(FORMAT_WITH_HEIRS, EVERYONE), Stored.wrap(Keys.INBOX.of())));
+          Stored.put(
+              Keys.SWEEP.of((long) FORMAT_WITH_HEIRS, EVERYONE), Stored.wrap(Keys.INBOX.of())));
     }
     leader.accept(Stored.write(rows));
   }
