@@ -288,8 +288,9 @@ final class MeshPart implements Mesh {
         if (!bothFirst && !dialed) {
           connection.send(READY);
         }
-        if (Math.max(part, Mesh.partOf(other)) < Mesh.FIRST_GATEWAY) {
-          // Heartbeats that waited behind a crowd of clients would depose the leader.
+        if (part == Mesh.partOf(other) && part < Mesh.FIRST_GATEWAY) {
+          // Heartbeats that waited behind a crowd of clients would depose the leader. Each such
+          // connection is looked at before every task, so those to other shards must not be.
           connection.readUrgently();
         }
         link = new Multiplexer(connection, node.freeBytes, this::arrived);
