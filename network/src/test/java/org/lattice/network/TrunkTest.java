@@ -1,5 +1,6 @@
 package org.lattice.network;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.network.Waiting.next;
 import static org.lattice.network.Waiting.until;
@@ -55,6 +56,34 @@ class TrunkTest {
         assertThat(next(from.inbox)).isEqualTo(new Heard(to.address, 7));
       }
     }
+  }
+
+  @Test
+  void aMessageThatMayWaitLeavesWithTheNextWriteToItsNode() throws Exception {
+    near.one.send(far.one, 0, 4);
+    next(far.one.inbox);
+
+    near.sendWithin(Duration.ofHours(1), far.one, 1);
+    // This one passes it on the same connection, so it would have come by then.
+    near.sendPastTheLine(far.one, 2);
+    assertThat(next(far.one.inbox).number()).isEqualTo(2);
+
+    near.one.send(far.one, 3, 4);
+    assertThat(next(far.one.inbox).number()).isEqualTo(1);
+    assertThat(next(far.one.inbox).number()).isEqualTo(3);
+  }
+
+  @Test
+  void theShortestWaitCountsForAllThatAreInLine() throws Exception {
+    near.one.send(far.one, 0, 4);
+    next(far.one.inbox);
+
+    near.sendWithin(Duration.ofHours(1), far.one, 1);
+    near.sendWithin(Duration.ofMillis(300), far.one, 2);
+    near.sendWithin(Duration.ofHours(1), far.one, 3);
+
+    assertThat(next(far.one.inbox).number()).isEqualTo(1);
+    assertThat(next(far.one.inbox).number()).isEqualTo(2);
   }
 
   @Test
@@ -148,6 +177,22 @@ class TrunkTest {
 
     List<Part> parts() {
       return List.of(one, other);
+    }
+
+    void sendWithin(Duration gap, Part to, int number) {
+      int node = Mesh.nodeOf(to.address);
+      Trunk trunk = requireNonNull(siblings.trunkTo(node));
+      trunkLoop.execute(() -> trunk.send(CHANNEL, node, wrap(to, number), gap.toNanos()));
+    }
+
+    void sendPastTheLine(Part to, int number) {
+      MeshPart own = requireNonNull(siblings.localPart(Trunk.PART));
+      int trunk = Mesh.address(Mesh.nodeOf(to.address), Trunk.PART);
+      trunkLoop.execute(() -> trunkLoop.schedule(1_000_000, () -> own.send(CHANNEL, trunk, wrap(to, number))));
+    }
+
+    private byte[] wrap(Part to, int number) {
+      return Trunk.wrap(Mesh.partOf(one.address), Mesh.partOf(to.address), Ints.toByteArray(number));
     }
 
     void stop() {

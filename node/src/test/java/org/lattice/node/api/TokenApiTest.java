@@ -2,6 +2,7 @@ package org.lattice.node.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ import org.lattice.node.launch.ManagedProcess;
 /** Passwords and tokens, through the HTTP API. */
 class TokenApiTest extends ApiFixture {
   private static final String PASSWORD = "a long password";
+  private static final int MOST_TRIES = 8;
 
   @Test
   void aRevokedTokenLosesEveryRouteAndItsStream() throws Exception {
@@ -266,7 +269,7 @@ class TokenApiTest extends ApiFixture {
   void rightPasswordsThatComeAtOnceAreNoGuesses() throws Exception {
     Program ida = signIn("ida");
     String body = "{'name':'ida','password':'%s'}".formatted(PASSWORD);
-    var calls = Stream.generate(() -> send(ida, "POST sign-in", body)).limit(20).toList();
+    var calls = Stream.generate(() -> sendWhileBusy(ida, "POST sign-in", body, MOST_TRIES)).limit(20).toList();
     assertThat(calls.stream().map(call -> call.join().statusCode())).containsOnly(200);
   }
 
@@ -308,9 +311,18 @@ class TokenApiTest extends ApiFixture {
 
   /** A busy node may answer 503. With its own secret, the call can be repeated. */
   private static CompletableFuture<HttpResponse<String>> issue(Program caller, String json) {
-    return send(caller, "POST tokens", json)
-        .thenCompose(
-            answer -> answer.statusCode() == 503 ? issue(caller, json) : completedFuture(answer));
+    return sendWhileBusy(caller, "POST tokens", json, MOST_TRIES);
+  }
+
+  private static CompletableFuture<HttpResponse<String>> sendWhileBusy(
+      Program caller, String request, String json, int tries) {
+    return send(caller, request, json)
+        .thenComposeAsync(
+            answer ->
+                answer.statusCode() == 503 && tries > 1
+                    ? sendWhileBusy(caller, request, json, tries - 1)
+                    : completedFuture(answer),
+            delayedExecutor(MOST_TRIES - tries, TimeUnit.SECONDS));
   }
 
   private static CompletableFuture<HttpResponse<String>> send(
