@@ -188,11 +188,13 @@ class TrunkTest {
     void sendPastTheLine(Part to, int number) {
       MeshPart own = requireNonNull(siblings.localPart(Trunk.PART));
       int trunk = Mesh.address(Mesh.nodeOf(to.address), Trunk.PART);
-      trunkLoop.execute(() -> trunkLoop.schedule(1_000_000, () -> own.send(CHANNEL, trunk, wrap(to, number))));
+      trunkLoop.execute(
+          () -> trunkLoop.schedule(1_000_000, () -> own.send(CHANNEL, trunk, wrap(to, number))));
     }
 
     private byte[] wrap(Part to, int number) {
-      return Trunk.wrap(Mesh.partOf(one.address), Mesh.partOf(to.address), Ints.toByteArray(number));
+      return Trunk.wrap(
+          Mesh.partOf(one.address), Mesh.partOf(to.address), Ints.toByteArray(number));
     }
 
     void stop() {

@@ -269,7 +269,10 @@ class TokenApiTest extends ApiFixture {
   void rightPasswordsThatComeAtOnceAreNoGuesses() throws Exception {
     Program ida = signIn("ida");
     String body = "{'name':'ida','password':'%s'}".formatted(PASSWORD);
-    var calls = Stream.generate(() -> sendWhileBusy(ida, "POST sign-in", body, MOST_TRIES)).limit(20).toList();
+    var calls =
+        Stream.generate(() -> sendWhileBusy(ida, "POST sign-in", body, MOST_TRIES))
+            .limit(20)
+            .toList();
     assertThat(calls.stream().map(call -> call.join().statusCode())).containsOnly(200);
   }
 
