@@ -52,7 +52,7 @@ Nobody repeats a request for a loan, so one that a home's leader takes to its gr
 | | 4 | 6, 3 | 198, 186 | 92% | 10.8 |
 
 With cores to spare, a second home takes a quarter off the busiest thread at no cost in CPU. It is only a quarter because this scenario has 15 peers, of which the largest is a third.
-That home shared a loop with a hosted shard, so a node now has up to two loops for each core.
+That home shared a loop with a hosted shard, so a node got up to two loops for each core. [Later](full-size-third-series.md) each shard got its own.
 
 On one-core nodes it **lost**. Every core was already four fifths full, each further shard adds its rounds, and the root's node got a third copy to run.
 
