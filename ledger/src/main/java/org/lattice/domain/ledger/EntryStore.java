@@ -31,6 +31,7 @@ final class EntryStore implements Store {
   private static final byte REFUSALS = Keys.REFUSAL.of()[0];
 
   private final Store store;
+  private final RecentAccounts recent;
 
   /** Other threads read meanwhile, and see none of the entry. */
   private @Nullable Thread applier;
@@ -40,12 +41,14 @@ final class EntryStore implements Store {
 
   EntryStore(Store store) {
     this.store = store;
+    this.recent = new RecentAccounts(store);
     this.entry = new Overlay(store);
   }
 
   /** Nothing is written if the work throws. */
   <T extends @Nullable Object> T atomically(Supplier<T> work) {
     applier = Thread.currentThread();
+    recent.claim();
     try {
       T result = work.get();
       entry.commit();
@@ -62,7 +65,7 @@ final class EntryStore implements Store {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return reading(key).get(key);
+    return isApplying() ? reading(key).get(key) : recent.get(key);
   }
 
   @Override
@@ -77,6 +80,7 @@ final class EntryStore implements Store {
 
   @Override
   public void write(Batch batch) {
+    recent.forget(batch);
     if (!isApplying()) {
       store.write(batch);
       return;
