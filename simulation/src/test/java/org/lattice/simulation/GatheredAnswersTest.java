@@ -39,6 +39,7 @@ import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardKey;
+import org.lattice.platform.Mesh;
 import org.lattice.protocol.proto.ClientProto.ClientFrame;
 import org.lattice.replication.ReplicatedLog;
 
@@ -46,6 +47,8 @@ import org.lattice.replication.ReplicatedLog;
 class GatheredAnswersTest extends ShardStory {
   private static final String ANN = "ann@a.test";
   private static final String AMY = "amy@a.test";
+
+  private static final int NOTE_CHANNEL = 1;
 
   private int writes;
 
@@ -133,6 +136,29 @@ class GatheredAnswersTest extends ShardStory {
 
     assertThat(ids(walkOn(List.of(first), sharded.leader(), after)))
         .containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
+  void aWalkGivesEachOnceThoughNoOneNodeHasAllOfItsPages() {
+    List<String> all = createMany(16);
+    List<SimulatedNode> nodes = sharded.nodes();
+    InboxPage first = pageAt(nodes.get(0), LEFT, "");
+    restart(nodes.get(1));
+    Runnable plug = sharded.network().unplug(Mesh.address(2, RIGHT), NOTE_CHANNEL);
+    InboxPage second = pageAt(nodes.get(0), RIGHT, String.valueOf(first.next()));
+    federation.runFor(ofMillis(50));
+    plug.run();
+    restart(nodes.get(0));
+    all.forEach(id -> answer(apply(ALICE, id, new Op.SetAttribute("title", "moved"))));
+
+    assertThat(ids(walkOn(List.of(first, second), nodes.get(0), LEFT)))
+        .containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  private void restart(SimulatedNode node) {
+    federation.runFor(ofSeconds(1));
+    node.restart();
+    federation.runFor(ofSeconds(20));
   }
 
   private List<InboxPage> walkOn(List<InboxPage> begun, SimulatedNode node, int shard) {
