@@ -43,8 +43,10 @@ def story(rig: Rig) -> str | None:
         if not CONTROL and well.cli("may-stop", check=False)[0] == 0:
             return "may-stop says yes beside a hung disk"
         code, said = well.admin("POST", "/shards/1/halve?shards=2")
-        need(code in (204, 503), f"the split was refused: {said}")
-        if not within(40, lambda: shards.count(well) == 3):
+        # Once the others know that the hung node does not serve, they refuse to begin.
+        refused = not CONTROL and code == 409 and "node 0 is not serving" in said["message"]
+        need(refused or code in (204, 503), f"the split was refused: {said}")
+        if not within(40, lambda: shards.count(well) == (2 if refused else 3)):
             return "the split stays pending"
         code, _ = alpha.api("ann", "DELETE", f"/tokens/{token['id']}", node=well)
         return None if code == 204 else f"a revocation gets {code}"
