@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Names;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
 import org.lattice.domain.proto.LedgerProto.Note;
@@ -26,6 +27,7 @@ import org.lattice.domain.proto.LedgerProto.Watched;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.Mesh;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.Cursors;
 import org.lattice.simulation.check.Checker;
@@ -195,6 +197,31 @@ class HomesTest {
         federation.domain(B).call(root -> root.call(bobs -> bobs.names().foreign(id, false)));
 
     assertThat(names).containsEntry(CAROL, "Carol");
+  }
+
+  @Test
+  void aConversationsOwnShardLearnsItsNamesWithoutTheRoot() {
+    Homes.part(federation, A, List.of(B, C));
+    String peer = Homes.of(divided, B).number() == ShardMap.ROOT ? CAROL : BOB;
+    String name = peer.substring(0, peer.indexOf('@'));
+    List<String> ids = List.of(start(ALICE, "ours", peer).id(), start(peer, "theirs", ALICE).id());
+    federation
+        .domain(Names.domainOf(peer))
+        .call(root -> root.accounts().rename(Map.of(name, "Pat")));
+    converge();
+    for (SimulatedNode node : divided.nodes()) {
+      for (int channel : List.of(ShardStory.CALL_CHANNEL, ShardStory.INNER_CHANNEL)) {
+        var _ = divided.network().unplug(Mesh.address(node.number(), ShardMap.ROOT), channel);
+      }
+    }
+
+    SimulatedNode node = divided.nodes().getFirst();
+    for (String id : ids) {
+      int shard = node.shards().map().holding(ShardKey.of(id, A)).number();
+      var names = ShardStory.services(node, shard).names().foreign(id, false);
+      federation.await("the names are known", names::isDone);
+      assertThat(names).isCompletedWithValue(Map.of(peer, "Pat"));
+    }
   }
 
   private static void stepDown(SimulatedDomain domain, String peer) {

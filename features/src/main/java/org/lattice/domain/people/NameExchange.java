@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
- * The root's leader learns and tells the names in a conversation. A member asks the host, and the
+ * A shard's leader learns and tells the names in its conversations. A member asks the host, and the
  * host asks its members. Nothing is stored. See journal/names-and-finding-people.md.
  */
 final class NameExchange {
@@ -62,6 +63,7 @@ final class NameExchange {
   private final String domain;
   private final Function<String, @Nullable PeerChannel> channels;
   private final Function<NamesQuestion, CompletableFuture<KnownNames>> own;
+  private final DoubleSupplier share;
   private final Map<String, Inquiry> underWay = new HashMap<>();
   private final Map<String, Asker> askers = new LruMap<>(MOST_UNDER_WAY);
   private final Map<String, Questions> unasked = new HashMap<>();
@@ -80,12 +82,17 @@ final class NameExchange {
   /** Of one conversation's people in other domains. */
   private record Learnt(KnownNames known, int domainsAsked, long nanos) {}
 
-  /** {@code own} tells what this domain's store says of a conversation. */
+  /**
+   * @param own tells what this domain's store says of a conversation
+   * @param share how much of what a peer allows this domain is for this shard, up to 1
+   */
   NameExchange(
       Loop loop,
       String domain,
       Function<String, @Nullable PeerChannel> channels,
-      Function<NamesQuestion, CompletableFuture<KnownNames>> own) {
+      Function<NamesQuestion, CompletableFuture<KnownNames>> own,
+      DoubleSupplier share) {
+    this.share = share;
     this.loop = loop;
     this.domain = domain;
     this.channels = channels;
@@ -211,7 +218,7 @@ final class NameExchange {
 
   /** Our requests to one peer. They go more slowly than it allows, since they may bunch up. */
   private final class Questions {
-    private final Allowance pace = new Allowance(ASKED_A_SECOND, ASKED_AT_ONCE, loop.nanos());
+    private final Allowance pace;
     private final LinkedHashSet<String> waiting = new LinkedHashSet<>();
     private final Alarm next = new Alarm(loop, this::send);
     private final String peer;
@@ -220,6 +227,9 @@ final class NameExchange {
     private boolean hasAnswered;
 
     Questions(String peer) {
+      double part = share.getAsDouble();
+      this.pace =
+          new Allowance(part * ASKED_A_SECOND, Math.max(1, part * ASKED_AT_ONCE), loop.nanos());
       this.peer = peer;
     }
 

@@ -19,6 +19,7 @@ import org.lattice.document.NoRoomException;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.gather.Gathering;
+import org.lattice.domain.inner.NameRoute;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -86,7 +87,7 @@ public final class SharedNames implements Feature {
   /** The leader may have changed. */
   @Override
   public void setLeading(boolean leading) {
-    Leader leader = ledger.shard() == ShardMap.ROOT ? leadership.leader() : null;
+    Leader leader = leadership.leader();
     if (term != null && !term.leader().equals(leader)) {
       term.scope().close();
       term = null;
@@ -98,10 +99,20 @@ public final class SharedNames implements Feature {
               scope,
               ledger.domain(),
               leader::channelTo,
-              question -> own(question).thenApplyAsync(it -> it, scope::execute));
+              question -> own(question).thenApplyAsync(it -> it, scope::execute),
+              this::share);
       leader.passNamesTo(exchange::receive);
       term = new Term(leader, scope, exchange);
     }
+  }
+
+  /** A peer is asked by its home and by every hosted shard. The home has half. */
+  private double share() {
+    long hosting = gathering.shards().stream().filter(shard -> shard.keys().hasHosted()).count();
+    if (gathering.isAlone() || NameRoute.leadsToRoot(ledger)) {
+      return 1;
+    }
+    return ledger.keys().hasFollowed() ? 0.5 : 0.5 / hosting;
   }
 
   /** By address. Nothing depends on a name, so one that cannot be learnt now is left out. */
@@ -122,10 +133,17 @@ public final class SharedNames implements Feature {
 
     var question =
         NamesQuestion.newBuilder().setConversation(conversation).setMayBeOld(mayBeOld).build();
-    return (ledger.shard() == ShardMap.ROOT
-            ? askLeader(question)
-            : gathering.askRoot(FOREIGN, question))
-        .exceptionally(_ -> KnownNames.getDefaultInstance());
+    return route(question).exceptionally(_ -> KnownNames.getDefaultInstance());
+  }
+
+  private CompletableFuture<KnownNames> route(NamesQuestion question) {
+    String id = question.getConversation();
+    if (NameRoute.leadsToRoot(ledger)) {
+      return ledger.shard() == ShardMap.ROOT
+          ? askLeader(question)
+          : gathering.askRoot(FOREIGN, question);
+    }
+    return ledger.holds(id) ? askLeader(question) : gathering.askHolder(id, FOREIGN, question);
   }
 
   /** The names of those among a conversation's people who are of this domain. Authors go first. */

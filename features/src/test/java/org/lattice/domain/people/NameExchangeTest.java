@@ -38,7 +38,8 @@ class NameExchangeTest {
                           question.getConversation().equals(HOSTED)
                               ? List.of("b.test", "c.test")
                               : List.of("b.test"))
-                      .build()));
+                      .build()),
+          () -> 1);
 
   @Test
   void onlyAMemberOrTheHostIsToldAnyName() {

@@ -51,7 +51,7 @@ final class Errands {
             .ifPresent(leg -> routing.to(leg).addComparisons(head));
       }
     }
-    if (packet.getNameRequestsCount() + packet.getDisplayNamesCount() > 0) {
+    if (routing.takesNamesToRoot(packet)) {
       holding(0)
           .ifPresent(
               root ->

@@ -43,6 +43,10 @@ final class Routing {
     return parts.computeIfAbsent(leg, _ -> Packet.newBuilder());
   }
 
+  boolean takesNamesToRoot(Packet packet) {
+    return NameRoute.carries(packet) && NameRoute.leadsToRoot(ledger);
+  }
+
   /** Returns what the home must answer as a host itself: a recovering peer's wants, for one. */
   Packet divide(Packet packet) {
     Packet.Builder rest = Packet.newBuilder();
@@ -74,6 +78,14 @@ final class Routing {
     }
     for (var word : packet.getMemberWordsList()) {
       byId(word.getConversation(), rest, part -> part.addMemberWords(word));
+    }
+    if (!NameRoute.leadsToRoot(ledger)) {
+      for (String conversation : packet.getNameRequestsList()) {
+        byId(conversation, rest, part -> part.addNameRequests(conversation));
+      }
+      for (var names : packet.getDisplayNamesList()) {
+        byId(names.getConversation(), rest, part -> part.addDisplayNames(names));
+      }
     }
     signers(packet, rest);
     if (packet.hasSubmission()) {

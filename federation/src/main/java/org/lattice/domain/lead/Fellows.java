@@ -11,7 +11,9 @@ import org.lattice.domain.follow.FetchParts;
 import org.lattice.domain.follow.Lender;
 import org.lattice.domain.inner.Arrivals;
 import org.lattice.domain.inner.HomeLink;
+import org.lattice.domain.inner.NameRoute;
 import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.link.PeerChannel;
@@ -21,11 +23,12 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 
 /**
  * A home's dealings with domains that may have another home: comparisons and loans with the other
- * followers of its hosts, and at the root people's names. With several homes, all of them go by the
- * inner links, also for its own peers.
+ * followers of its hosts, and people's names while their {@link NameRoute} leads to the root. With
+ * several homes, all of them go by the inner links, also for its own peers.
  */
 final class Fellows implements HomeLink.User {
   final Comparisons comparisons;
+  private final Ledger ledger;
   private final SignerGate signerGate;
   private final Links links;
   private final Borrower borrower;
@@ -44,6 +47,7 @@ final class Fellows implements HomeLink.User {
       Audiences audiences,
       Predicate<String> caughtUp) {
     LeaderTerm term = parts.term();
+    this.ledger = term.ledger();
     this.signerGate = parts.signerGate();
     this.links = links;
     this.borrower = new Borrower(term, fetching, environment.keyring(), links, this::to, caughtUp);
@@ -99,7 +103,7 @@ final class Fellows implements HomeLink.User {
 
   private void act(PeerChannel link, Packet packet) {
     packet.getComparisonsList().forEach(head -> comparisons.receive(link, head));
-    if (packet.getNameRequestsCount() + packet.getDisplayNamesCount() > 0) {
+    if (NameRoute.carries(packet) && NameRoute.leadsToRoot(ledger)) {
       names.accept(link, packet);
     }
     if (packet.hasLoanRequest()) {

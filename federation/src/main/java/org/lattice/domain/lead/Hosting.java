@@ -10,6 +10,7 @@ import org.lattice.domain.host.Memberships;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.host.Reception;
+import org.lattice.domain.inner.NameRoute;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.link.PeerChannel;
@@ -31,6 +32,9 @@ final class Hosting {
 
   /** Takes the packets that ask for files, or bring them. */
   BiConsumer<PeerChannel, Packet> files = (_, _) -> {};
+
+  /** Takes the packets that ask for people's names, or tell them. */
+  BiConsumer<PeerChannel, Packet> names = (_, _) -> {};
 
   // These take the packets that may concern an erasure, as a host and as a member.
   BiConsumer<PeerChannel, Packet> memberWords = (_, _) -> {};
@@ -101,6 +105,9 @@ final class Hosting {
     if (packet.getFileRequestsCount() + packet.getFileAnswersCount() + packet.getFilePiecesCount()
         > 0) {
       files.accept(link, packet);
+    }
+    if (NameRoute.carries(packet) && !NameRoute.leadsToRoot(ledger)) {
+      names.accept(link, packet);
     }
     if (packet.getMemberWordsCount() > 0) {
       memberWords.accept(link, packet);

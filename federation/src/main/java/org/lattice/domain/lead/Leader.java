@@ -17,6 +17,7 @@ import org.lattice.domain.follow.RootConflicts;
 import org.lattice.domain.follow.Submitter;
 import org.lattice.domain.host.Publisher;
 import org.lattice.domain.inner.Arrivals;
+import org.lattice.domain.inner.NameRoute;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Keys;
@@ -166,12 +167,16 @@ public final class Leader implements Ledger.Listener {
     return outside.hosting().exchange();
   }
 
-  /** Null unless this shard is a home, and may call that domain. */
+  /** For people's names. Null unless this shard may call that domain. */
   public @Nullable PeerChannel channelTo(String peer) {
+    if (!NameRoute.leadsToRoot(ledger) && (mayCall(peer) || !(outside instanceof Peers))) {
+      return channels().to(peer);
+    }
     return mayCall(peer) ? home().fellows().to(peer) : null;
   }
 
   public void passNamesTo(BiConsumer<PeerChannel, Packet> receiver) {
+    outside.hosting().names = receiver;
     if (outside instanceof Peers peers) {
       peers.fellows().names = receiver;
     }
