@@ -72,6 +72,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Waits and retries that did not suit real networks](bugs/141-waits-retries-and-clocks.md) | |
 | [News that the page paces](news-that-the-page-paces.md) | |
 | [What a page costs](what-a-page-costs.md) | |
+| [Calls in waves](calls-in-waves.md) | |
 
 ## Links and catching up
 
