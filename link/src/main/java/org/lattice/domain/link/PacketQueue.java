@@ -37,7 +37,6 @@ public final class PacketQueue {
   private final BackgroundWork background;
   private final Log log;
   private final Preparation preparation;
-  private int senders;
   private final FairQueue<Waiting> live = Preparation.byBytes();
   private final FairQueue<Waiting> urgent = Preparation.byBytes();
   private final FairQueue<Waiting> bulk = Preparation.byBytes();
@@ -62,12 +61,10 @@ public final class PacketQueue {
 
   /** One peer's packets. */
   static final class Sender {
-    final int number;
-    private long bytes;
+    /** Given with its first packet, since half of the senders never have one. */
+    int worker = -1;
 
-    private Sender(int number) {
-      this.number = number;
-    }
+    private long bytes;
   }
 
   /** A packet as it arrived. */
@@ -126,7 +123,7 @@ public final class PacketQueue {
   }
 
   Sender newSender() {
-    return new Sender(senders++);
+    return new Sender();
   }
 
   /** How long the live packet whose turn is next has waited. */

@@ -17,6 +17,7 @@ final class Preparation {
   private static final int TURN_BYTES = 4 << 10;
 
   private final List<Line> lines = new ArrayList<>();
+  private int dealt;
 
   /** One packet. */
   interface Job {
@@ -82,7 +83,10 @@ final class Preparation {
   }
 
   void add(Job job, boolean live) {
-    Line line = lines.get(job.sender().number % lines.size());
+    if (job.sender().worker < 0) {
+      job.sender().worker = dealt++ % lines.size();
+    }
+    Line line = lines.get(job.sender().worker);
     if (live) {
       line.live.add(job);
     } else {

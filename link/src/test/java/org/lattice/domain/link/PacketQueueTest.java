@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Worker;
 import org.lattice.platform.simulated.Scheduler;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
@@ -51,6 +52,29 @@ final class PacketQueueTest {
   @Test
   void aSmallPacketPassesOtherPeersLargeOnes() {
     assertThat(placeOfSmallPacket(Traffic.LIVE, 40_000)).isZero();
+  }
+
+  @Test
+  void peersShareAllSpareCoresThoughEachHasAnIdleSender() {
+    int[] jobs = new int[2];
+    List<Worker> workers = new ArrayList<>();
+    for (int core : List.of(0, 1)) {
+      workers.add(
+          (job, done, _) -> {
+            jobs[core]++;
+            job.run();
+            loop.execute(done);
+          });
+    }
+    PacketQueue helped = new PacketQueue(loop, new BackgroundWork(loop), workers, _ -> true);
+    for (int peer = 0; peer < 4; peer++) {
+      var _ = helped.add(helped.newSender(), Traffic.LIVE, 300, _ -> () -> handled++);
+      var _ = helped.newSender();
+    }
+    scheduler.runFor(Duration.ofSeconds(1));
+
+    assertThat(handled).isEqualTo(4);
+    assertThat(jobs).containsExactly(1, 1);
   }
 
   private int placeOfSmallPacket(Traffic others, int otherBytes) {
