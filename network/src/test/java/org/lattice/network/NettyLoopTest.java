@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.network.Waiting.next;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
 
 class NettyLoopTest {
@@ -36,6 +38,23 @@ class NettyLoopTest {
           loop.schedule(1_000_000, () -> events.add("kept"));
         });
     assertThat(next(events)).isEqualTo("kept");
+  }
+
+  @Test
+  void tasksThatShareATimeRunInOrderUnlessCancelled() throws Exception {
+    loop.execute(
+        () -> {
+          long due = loop.nanos() + 20_000_000;
+          var cancelledLate = new ArrayList<Loop.Timer>();
+          loop.scheduleShared(due, () -> events.add("cancelled")).cancel();
+          loop.scheduleShared(due, () -> events.add(loop.nanos() - due >= 0 ? "first" : "early"));
+          loop.scheduleShared(due, () -> cancelledLate.getFirst().cancel());
+          cancelledLate.add(loop.scheduleShared(due, () -> events.add("cancelled late")));
+          loop.scheduleShared(due, () -> loop.scheduleShared(due, () -> events.add("added late")));
+          loop.scheduleShared(due, () -> events.add("last"));
+        });
+    assertThat(List.of(next(events), next(events), next(events)))
+        .containsExactly("first", "last", "added late");
   }
 
   /** Otherwise a full loop would take a whole turn for each step of a commit. */

@@ -76,7 +76,11 @@ public final class Alarm {
       timer.cancel();
     }
     timerDeadline = deadline;
-    timer = timers.schedule(Math.max(0, delayNanos), this::ring);
+    boolean rough = delayNanos > 0 && deadline % ROUGH_NANOS == 0;
+    timer =
+        rough
+            ? timers.scheduleShared(deadline, this::ring)
+            : timers.schedule(Math.max(0, delayNanos), this::ring);
   }
 
   private void ring() {

@@ -6,4 +6,9 @@ public interface Timers {
   long nanos();
 
   Loop.Timer schedule(long delayNanos, Runnable task);
+
+  /** For a time at which many tasks may be due. They can then share one timer. */
+  default Loop.Timer scheduleShared(long dueNanos, Runnable task) {
+    return schedule(Math.max(0, dueNanos - nanos()), task);
+  }
 }

@@ -119,6 +119,11 @@ public final class ScopedLoop implements Loop {
   }
 
   @Override
+  public Timer scheduleShared(long dueNanos, Runnable task) {
+    return loop.scheduleShared(dueNanos, guard(task));
+  }
+
+  @Override
   public void work(Rank rank, BooleanSupplier step) {
     loop.work(rank, guardStep(step));
   }

@@ -83,21 +83,25 @@ public final class Tracing {
     }
   }
 
-  /** The traced changes in a frame of updates that this domain has made. It skips their text. */
+  /** The traced changes in the frame of an update that this domain has made. It skips their text. */
   public static List<Followed> followedIn(Trace trace, ByteString frame) {
     if (!trace.isOn()) {
       return List.of();
     }
     var followed = new ArrayList<Followed>(0);
     try {
-      for (ByteString message : fields(frame, ServerFrame.MESSAGES_FIELD_NUMBER)) {
-        for (ByteString update : fields(message, ServerMessage.UPDATE_FIELD_NUMBER)) {
-          for (ByteString change : fields(update, Update.CHANGES_FIELD_NUMBER)) {
-            long id = idOf(change.newCodedInput());
-            if (trace.follows(id)) {
-              followed.add(new Followed(id, Change.parseFrom(change).getAuthor()));
-            }
+      CodedInputStream in = frame.newCodedInput();
+      // The frame is one message, which is one update, so neither's end needs watching.
+      if (skipTo(in, ServerFrame.MESSAGES_FIELD_NUMBER) >= 0
+          && skipTo(in, ServerMessage.UPDATE_FIELD_NUMBER) >= 0) {
+        for (int size; (size = skipTo(in, Update.CHANGES_FIELD_NUMBER)) >= 0; ) {
+          int start = in.getTotalBytesRead();
+          long id = idOf(in);
+          if (trace.follows(id)) {
+            Change change = Change.parseFrom(frame.substring(start, start + size));
+            followed.add(new Followed(id, change.getAuthor()));
           }
+          in.skipRawBytes(start + size - in.getTotalBytesRead());
         }
       }
     } catch (IOException e) {
@@ -128,18 +132,15 @@ public final class Tracing {
     return known.ids();
   }
 
-  private static List<ByteString> fields(ByteString message, int number) throws IOException {
-    var fields = new ArrayList<ByteString>(1);
-    CodedInputStream in = message.newCodedInput();
-    in.enableAliasing(true);
+  /** Goes into the next field of that number, and returns its length, or -1 if there is none. */
+  private static int skipTo(CodedInputStream in, int number) throws IOException {
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       if (WireFormat.getTagFieldNumber(tag) == number) {
-        fields.add(in.readBytes());
-      } else {
-        in.skipField(tag);
+        return in.readRawVarint32();
       }
+      in.skipField(tag);
     }
-    return fields;
+    return -1;
   }
 
   private static long idOfEntry(ByteString entry) {
