@@ -61,7 +61,9 @@ class HeapPagesTest {
       Process stat = new ProcessBuilder("stat", "-L", "-c", "%b", file.toString()).start();
       String blocks = new String(stat.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       assertThat(stat.waitFor()).isZero();
-      System.out.println("the file holds " + Long.parseLong(blocks.strip()) * 512 / MIB);
+      // To the nearest piece: the count is now and then a little short.
+      double mib = Long.parseLong(blocks.strip()) * 512.0 / MIB;
+      System.out.println("the file holds " + 32 * Math.round(mib / 32));
     }
   }
 }
