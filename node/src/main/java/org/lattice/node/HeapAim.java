@@ -27,6 +27,12 @@ final class HeapAim {
   private static final String OPTION = "SoftMaxHeapSize";
   private static final Duration WATCH = Duration.ofSeconds(2);
 
+  /** A node that has just started has more pressing work than moving its heap. */
+  private static final Duration SETTLING = Duration.ofSeconds(10);
+
+  /** A move takes about 2 ms, and holds up any thread that needs that page. */
+  private static final Duration REST_AFTER_A_PAGE = Duration.ofMillis(20);
+
   /** Between these multiples of what is kept, the heap grows only while the collector is busy. */
   private static final int LEAST_TIMES_KEPT = 3;
 
@@ -64,6 +70,7 @@ final class HeapAim {
     }
     long first = Long.parseLong(jvm.getVMOption("InitialHeapSize").getValue());
     jvm.setVMOption(OPTION, Long.toString(first));
+    Thread.ofPlatform().name("heap-pages").daemon().start(() -> enlargePages(first));
     collector("ZGC Major Cycles")
         .map(
             major ->
@@ -71,6 +78,15 @@ final class HeapAim {
         .ifPresent(
             aim -> Thread.ofPlatform().name("heap").daemon().start(() -> aim.follow(first, loops)));
     return Math.max(first, mostBytes);
+  }
+
+  private static void enlargePages(long bytes) {
+    sleepUninterruptibly(SETTLING);
+    try {
+      HeapPages.enlarge(bytes, REST_AFTER_A_PAGE);
+    } catch (IOException e) {
+      LOG.warn("The heap keeps its small pages, which cost more time: {}", e.getMessage());
+    }
   }
 
   private static Optional<GarbageCollectorMXBean> collector(String name) {
