@@ -36,7 +36,8 @@ final class SharedTimers {
 
   private Chain<Waiting> begin(long dueNanos) {
     Chain<Waiting> all = new Chain<>();
-    var _ = loop.eventLoop().schedule(() -> ring(dueNanos, all), dueNanos - loop.nanos(), NANOSECONDS);
+    var _ =
+        loop.eventLoop().schedule(() -> ring(dueNanos, all), dueNanos - loop.nanos(), NANOSECONDS);
     return all;
   }
 

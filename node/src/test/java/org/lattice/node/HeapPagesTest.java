@@ -43,7 +43,12 @@ class HeapPagesTest {
 
     assertThat(child.waitFor()).isZero();
     assertThat(printed.lines())
-        .endsWith("told 384", "the file holds 384", "the heap has grown", "the file holds 384", "moving its pages changed nothing");
+        .endsWith(
+            "told 384",
+            "the file holds 384",
+            "the heap has grown",
+            "the file holds 384",
+            "moving its pages changed nothing");
   }
 
   static final class Growth {

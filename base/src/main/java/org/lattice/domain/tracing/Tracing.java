@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
-import org.lattice.document.MalformedException;
 import org.lattice.platform.Loop;
 import org.lattice.platform.meter.Probe;
 import org.lattice.platform.meter.Sampling;
@@ -27,7 +26,7 @@ import org.lattice.protocol.proto.FederationProto.SubmittedDelta;
 /** Probes for deltas, history, packets and updates. While the trace is off they read nothing. */
 public final class Tracing {
   /** One segment goes to many peers in a row. Any thread may replace any place. */
-  private static final @Nullable Decoded[] RECENT = new Decoded[64];
+  private static final @Nullable Decoded[] RECENT = new Decoded[1024];
 
   private record Decoded(ByteString segment, List<Long> ids) {}
 
@@ -83,7 +82,9 @@ public final class Tracing {
     }
   }
 
-  /** The traced changes in the frame of an update that this domain has made. It skips their text. */
+  /**
+   * The traced changes in the frame of an update that this domain has made. It skips their text.
+   */
   public static List<Followed> followedIn(Trace trace, ByteString frame) {
     if (!trace.isOn()) {
       return List.of();
@@ -113,8 +114,8 @@ public final class Tracing {
   private static void forSubmitted(PacketOrBuilder packet, LongConsumer ids) {
     for (SubmittedDelta submitted : packet.getSubmission().getDeltasList()) {
       try {
-        ids.accept(id(Delta.parse(submitted.getDelta())));
-      } catch (MalformedException _) {
+        ids.accept(idOf(submitted.getDelta().newCodedInput()));
+      } catch (IOException _) {
         return; // The host blames its sender.
       }
     }
