@@ -31,6 +31,9 @@ final class GatherLevel {
   /** Of the time by which the loop is short of full. */
   private static final double FORGOTTEN = 3;
 
+  /** The most that a full loop forgets in a second. Its peers may hold a queue back, for credit. */
+  private static final double PROBING = 0.02;
+
   private static final double FULL_SHARE = 0.85;
 
   private int millis;
@@ -61,7 +64,7 @@ final class GatherLevel {
     boolean full = share >= FULL_SHARE;
     double growth =
         full
-            ? REMEMBERED * excess
+            ? Math.max(REMEMBERED * excess, -PROBING)
             : REMEMBERED * Math.min(excess, 0) - FORGOTTEN * (FULL_SHARE - share);
     memoryNanos = Math.clamp(memoryNanos + (long) (growth * passed), 0, LONGEST_NANOS);
     // On a loop with room, a short wait is for a disk or a sibling, and fewer deltas wait as long.

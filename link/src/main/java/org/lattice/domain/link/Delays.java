@@ -69,6 +69,11 @@ final class Delays {
     return Math.min(unqueued, roundTrip);
   }
 
+  /** False while this end's loop is so busy that its own lateness would pass for a queue. */
+  boolean areTheLinks() {
+    return !lateness.isGreat();
+  }
+
   /** When an answer that takes the peer a log round or two is overdue. */
   long timeoutNanos() {
     return roundTrip + 4 * variation + 50 * MILLI;

@@ -3,6 +3,8 @@ package org.lattice.domain.link;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.concurrent.Executor;
+
 /**
  * How many live bytes may be under way, once the peer says that a queue stands on the link. They
  * are not paced, so nothing else bounds that queue. What must wait is joined at the sender, where
@@ -22,11 +24,14 @@ final class LiveWindow {
   private static final long BOUND_NANOS = 5 * SECOND;
 
   private final Delays delays;
+  private final Executor atEndOfTurn;
   private final Throughput arrived;
   private long fullNanos;
   private long openNanos;
+  private boolean openThisTurn;
 
-  LiveWindow(Delays delays, long now) {
+  LiveWindow(Delays delays, Executor atEndOfTurn, long now) {
+    this.atEndOfTurn = atEndOfTurn;
     this.delays = delays;
     this.arrived = new Throughput(MEMORY_NANOS, now);
     this.fullNanos = now - BOUND_NANOS;
@@ -38,7 +43,7 @@ final class LiveWindow {
     if (bytes > 0) {
       arrived.add(bytes, now);
     }
-    if (full) {
+    if (full && delays.areTheLinks()) {
       fullNanos = now;
     }
   }
@@ -54,8 +59,12 @@ final class LiveWindow {
   boolean admits(long unacknowledgedBytes, long now) {
     if (unacknowledgedBytes < bytes(now)) {
       openNanos = now;
+      if (isBounded(now) && !openThisTurn) {
+        openThisTurn = true;
+        atEndOfTurn.execute(() -> openThisTurn = false);
+      }
     }
-    return now - openNanos <= OPEN_NANOS;
+    return openThisTurn || now - openNanos <= OPEN_NANOS;
   }
 
   long bytes(long now) {

@@ -15,10 +15,17 @@ final class LoopLateness {
 
   private static final long LONGEST_NANOS = 75 * MILLI;
 
+  /** From here on, some turns take as long as the queue that {@link Congestion} looks for. */
+  private static final double LATE_SHARE = 0.8;
+
   private final Load load;
 
   LoopLateness(Loop loop) {
     this.load = new Load(loop);
+  }
+
+  boolean isGreat() {
+    return load.share() >= LATE_SHARE;
   }
 
   long without(long delayNanos) {

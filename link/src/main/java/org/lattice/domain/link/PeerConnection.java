@@ -96,7 +96,7 @@ final class PeerConnection {
     this.patience = patience;
     this.routes = routes;
     this.heardNanos = loop.nanos();
-    this.window = new LiveWindow(delays, heardNanos);
+    this.window = new LiveWindow(delays, loop::atEndOfTurn, heardNanos);
     this.progressNanos = heardNanos;
     this.mainCheckedNanos = heardNanos;
     patience.connected(heardNanos);
@@ -271,7 +271,8 @@ final class PeerConnection {
     received.stamp(header, delays.roundTripNanos(), congested, now);
     // However clean the link, one copy would not survive the loss of its relay.
     int wanted = Math.max(losses.wantedCopies(), routes.areSeveral() ? 2 : 1);
-    header.setWantedCopies(overloaded || congested ? 1 : wanted).setFull(routes.isFull(now));
+    header.setWantedCopies(overloaded || congested ? 1 : wanted);
+    header.setFull(routes.isFull(now) && delays.areTheLinks());
     acknowledge.clear();
   }
 

@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.lattice.platform.simulated.Scheduler;
+import org.lattice.platform.simulated.SimulatedProcess;
 
 /** The round trip is not measured here, and so counts as 250 ms. */
 class LiveWindowTest {
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedProcess loop = scheduler.newProcess("node");
+  private final List<Runnable> endOfTurn = new ArrayList<>();
   private final LiveWindow window =
-      new LiveWindow(new Delays(new LoopLateness(new Scheduler(1).newProcess("node")), 1), 0);
+      new LiveWindow(new Delays(new LoopLateness(loop), 1), endOfTurn::add, 0);
   private long now;
 
   @Test
@@ -33,8 +40,18 @@ class LiveWindowTest {
     carry100KbASecond(true);
 
     assertThat(window.admits(0, now)).isTrue();
-    assertThat(window.admits(1 << 20, now)).isTrue();
+    assertThat(window.admits(1 << 20, now + 4 * MILLI)).isTrue();
+    endOfTurn.forEach(Runnable::run);
     assertThat(window.admits(1 << 20, now + 5 * MILLI)).isFalse();
+  }
+
+  @Test
+  void aFullLoopsOwnLatenessSetsNoBound() {
+    loop.saturate();
+    scheduler.runFor(Duration.ofSeconds(3));
+    carry100KbASecond(true);
+
+    assertThat(window.admits(1 << 30, now)).isTrue();
   }
 
   @Test
