@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.type;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,26 @@ class CheckingOnceTest extends Story {
     crowd.forEach(this::awaitSaved);
 
     assertThat(checks(afterLeader(B, 2)) - before).isLessThan(BLOCKS * CROWD / 2);
+  }
+
+  @Test
+  void aCrowdsKeystrokesShareSignaturesOnlyOnceTheyComeQuickly() {
+    List<OpenConversation> crowd =
+        Stream.generate(() -> federation.user(CAROL).open(PAD)).limit(CROWD).toList();
+    crowd.forEach(open -> awaitText(open, ">x"));
+
+    assertThat(hostsChecksOfAKeyEach(crowd, ofMillis(15))).isEqualTo(CROWD);
+    assertThat(hostsChecksOfAKeyEach(crowd, ofMillis(2))).isLessThan(CROWD / 3);
+  }
+
+  private long hostsChecksOfAKeyEach(List<OpenConversation> crowd, Duration apart) {
+    long before = checks(federation.domain(A).leader());
+    for (OpenConversation open : crowd) {
+      type(open, "x");
+      federation.runFor(apart);
+    }
+    crowd.forEach(this::awaitSaved);
+    return checks(federation.domain(A).leader()) - before;
   }
 
   /** A leader with spare cores would check all that is watched, and node 1 has some. */

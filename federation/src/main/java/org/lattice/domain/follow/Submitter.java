@@ -24,6 +24,7 @@ import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.link.Link;
 import org.lattice.domain.link.PacedSender;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.tracing.Tracing;
 import org.lattice.platform.Alarm;
@@ -41,7 +42,8 @@ import org.lattice.trust.proto.TrustProto.Proof;
 
 /**
  * Sends the outbox to one host, until its history or its refusal answers each delta. A keystroke
- * leaves at once, while its outbox entry is still committing. A backlog or a paste is paced.
+ * leaves at once, while its outbox entry is still committing, unless it is one of a crowd's. A
+ * backlog or a paste is paced.
  *
  * <p>The link repairs loss. A host may still drop a delta, which means "not now", so a writer who
  * gets no answer for seconds starts again.
@@ -53,6 +55,8 @@ public final class Submitter {
   private static final int LIVE_PACKET_BYTES = 12 << 10;
   private static final int LIVE_RUN_BYTES = 4 << 10;
   private static final int LIVE_RUN = 16;
+  private static final int CROWD_SIGNATURES_PER_SECOND = 100;
+  private static final int CROWD_SIGNATURES_AT_ONCE = 8;
   private static final int SLICE_DELTAS = 64;
   private static final int WINDOW_DELTAS = 2048;
   private static final int MOST_REFUSAL_BYTES = 4 << 10;
@@ -74,7 +78,10 @@ public final class Submitter {
   private final PacedSender.Source backlogSource = this::sendSlice;
   private final Alarm retry;
   private final Stage waits;
+  private final Allowance crowdSignatures;
+  private final Alarm gathered;
   private @Nullable Batch live;
+  private String lastConversation = "";
 
   /** Of the live batches that wait for their signature. */
   private int unsignedBytes;
@@ -84,6 +91,7 @@ public final class Submitter {
     final Submission.Builder submission = Submission.newBuilder();
     final List<ByteString> leaves = new ArrayList<>();
     int bytes;
+    boolean due;
 
     void add(WriterProgress writer, Delta delta) {
       String conversation = writer.key.conversation();
@@ -134,6 +142,9 @@ public final class Submitter {
     this.signing = signing;
     this.link = link;
     this.waits = term.loop().meters().stage("wait_to_submit");
+    this.crowdSignatures =
+        new Allowance(CROWD_SIGNATURES_PER_SECOND, CROWD_SIGNATURES_AT_ONCE, term.loop().nanos());
+    this.gathered = new Alarm(term.loop(), this::signGathered);
     this.retry = new Alarm(term.loop(), this::retry);
   }
 
@@ -448,13 +459,39 @@ public final class Submitter {
     return isStopped(writer) && writer.passed >= outbox(writer).lastNumber(writer.key.writer());
   }
 
+  /**
+   * The host and every reader check each signature. So keystrokes that keep coming quickly in one
+   * conversation share them. See journal/a-crowds-signatures.md.
+   */
   private void sendLive(WriterProgress writer, Delta delta) {
-    if (live == null || live.bytes >= LIVE_PACKET_BYTES) {
-      live = new Batch();
-      signing.now(live);
+    boolean crowd = writer.key.conversation().equals(lastConversation);
+    lastConversation = writer.key.conversation();
+    if (live != null && live.bytes >= LIVE_PACKET_BYTES) {
+      sign();
+      live = null;
+      crowd = false;
     }
+    live = live == null ? new Batch() : live;
     unsignedBytes += delta.bytes().size();
     live.add(writer, delta);
+    if (live.due || !crowd || crowdSignatures.take(1, term.loop().nanos())) {
+      sign();
+    } else {
+      gathered.within(SECOND / CROWD_SIGNATURES_PER_SECOND);
+    }
+  }
+
+  private void signGathered() {
+    var _ = crowdSignatures.take(1, term.loop().nanos());
+    sign();
+  }
+
+  private void sign() {
+    if (live != null && !live.due) {
+      live.due = true;
+      gathered.cancel();
+      signing.now(live);
+    }
   }
 
   private boolean sendSlice(int packetBytes) {
