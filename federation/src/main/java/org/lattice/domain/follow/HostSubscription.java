@@ -215,6 +215,9 @@ public final class HostSubscription {
     int hash = Interest.hash(copy.id());
     interest.add(hash);
     (known && link.isConnected() ? link.later() : link.out()).addWatched(hash);
+    if (!known) {
+      link.wantConnectionNow();
+    }
     if (!known || fetcher.isFetching(copy.id())) {
       var _ = fetcher.check(copy, true);
     }

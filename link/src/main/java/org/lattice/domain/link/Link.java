@@ -374,6 +374,13 @@ public final class Link implements PeerChannel {
     }
   }
 
+  /** As {@link #wantConnection}, for someone who has just opened a conversation. */
+  public void wantConnectionNow() {
+    if (connection == null) {
+      prober.hurryForPerson();
+    }
+  }
+
   @Override
   public void restart() {
     if (connection != null) {

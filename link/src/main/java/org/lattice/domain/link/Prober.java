@@ -52,6 +52,11 @@ final class Prober {
     alarm.within(lull ? 0 : lastProbeNanos + gap(512) - now);
   }
 
+  /** So is someone who has just begun to wait, however many others do. */
+  void hurryForPerson() {
+    alarm.within(lastProbeNanos + gap(Integer.MAX_VALUE) - loop.nanos());
+  }
+
   private void probe() {
     lastProbeNanos = loop.nanos();
     // A peer that cannot open the offer asks for our hello. But it may have a key that we lack.
