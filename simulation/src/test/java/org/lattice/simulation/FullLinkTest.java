@@ -5,6 +5,7 @@ import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
 
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,9 +46,11 @@ final class FullLinkTest {
 
     limitLinksTo(mbitS);
     typeFor(crowd, drainSeconds);
-    for (int second = 0; second < 4; second++) {
-      assertThat(millisBehindAfterASecond(crowd, reader)).isLessThan(mostMillis);
-    }
+    // At 4 Mbit/s a reader gets four frames a second, and a look may fall just before a late one.
+    IntSummaryStatistics behind =
+        IntStream.range(0, 4).map(_ -> millisBehindAfterASecond(crowd, reader)).summaryStatistics();
+    assertThat(behind.getMax()).isLessThan(mostMillis);
+    assertThat(behind.getAverage()).isLessThan(550);
 
     limitLinksTo(Double.POSITIVE_INFINITY);
     // A lost frame holds up the reader for a round trip, so one look may be unlucky.

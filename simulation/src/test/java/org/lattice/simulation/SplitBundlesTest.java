@@ -13,19 +13,22 @@ import org.lattice.client.OpenConversation;
 class SplitBundlesTest extends ShardStory {
   @Test
   void eachShardServesWhatItListed() {
-    changeWhileAway();
+    List<OpenConversation> pads = startPads();
+    // What changed last before the outage may be wanted and not bundled, to compare its hash.
+    var _ = start(idIn(LEFT, pads.size()), BOB);
+    changeWhileAway(pads);
     long before = count("bundled_entries_sent");
 
     federation.heal(B);
     converge();
 
-    // The one that changed last is wanted, to compare its hash, unless its page comes first.
-    assertThat(count("bundled_entries_sent") - before).isBetween(39L, 40L);
+    assertThat(count("bundled_entries_sent") - before).isEqualTo(40);
   }
 
   @Test
   void aShardsNewLeaderServesARequestThatTheLastOneNeverHeard() {
-    List<OpenConversation> pads = changeWhileAway();
+    List<OpenConversation> pads = startPads();
+    changeWhileAway(pads);
     federation.heal(B);
     federation.await("all is listed", () -> missingAtB() == pads.size());
     long connections = count("link_connections");
@@ -40,18 +43,19 @@ class SplitBundlesTest extends ShardStory {
     assertThat(count("link_connections")).isEqualTo(connections);
   }
 
-  private List<OpenConversation> changeWhileAway() {
-    List<OpenConversation> pads =
-        IntStream.range(0, 40)
-            .mapToObj(n -> start(idIn(n % 2 == 0 ? LEFT : RIGHT, n / 2), BOB))
-            .toList();
+  private List<OpenConversation> startPads() {
+    return IntStream.range(0, 40)
+        .mapToObj(n -> start(idIn(n % 2 == 0 ? LEFT : RIGHT, n / 2), BOB))
+        .toList();
+  }
+
+  private void changeWhileAway(List<OpenConversation> pads) {
     converge();
     federation.runFor(ofSeconds(30));
     federation.linkDown(B);
     federation.runFor(ofSeconds(45));
     pads.forEach(pad -> User.type(pad, "x"));
     federation.runFor(ofSeconds(30));
-    return pads;
   }
 
   private long missingAtB() {
