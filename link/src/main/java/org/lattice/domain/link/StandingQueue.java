@@ -8,6 +8,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
  * only some frames. A stalled processor delays all, but then lets them go at once. Only a queue
  * delays every frame while the reports of it keep coming. Stalls that follow each other closely can
  * do that for a few reports, so a link whose delay has lately fallen by itself needs more of them.
+ * So does one of which nothing has lately been heard.
  */
 final class StandingQueue {
   /** The shorter the queue, the more reports must agree, since jitter could have made them. */
@@ -35,9 +36,11 @@ final class StandingQueue {
   private boolean stands;
   private long arrivalNanos;
   private long stallNanos;
+  private long reportNanos;
 
   StandingQueue(long now) {
-    this.stallNanos = now - STALL_MEMORY_NANOS;
+    this.stallNanos = now;
+    this.reportNanos = now;
   }
 
   /**
@@ -50,9 +53,11 @@ final class StandingQueue {
     long excess = queueNanos - toleratedNanos;
     long lesser = Math.min(excess, lastExcessNanos);
     // A queue that the pace has made does not shrink before it has been believed.
-    if (!stands && lastExcessNanos - excess > 2 * toleratedNanos) {
+    boolean fell = !stands && lastExcessNanos - excess > 2 * toleratedNanos;
+    if (fell || now - reportNanos > STALL_MEMORY_NANOS) {
       stallNanos = now;
     }
+    reportNanos = now;
     // Jitter makes small dips even in a queue that grows.
     if (lesser <= 0 || highestNanos - excess > 2 * toleratedNanos) {
       rises = 0;

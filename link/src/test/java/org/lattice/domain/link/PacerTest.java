@@ -109,12 +109,30 @@ class PacerTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void aPaceThatStartsAmidStallsStillGrows(long seed) {
-    var random = new SplittableRandom(seed);
     Pacer pacer = new Pacer(320 << 10, 0);
+    sendAmidStalls(pacer, seed, END_NANOS);
+
+    assertThat(pacer.sentBytes() / (END_NANOS / SECOND)).isGreaterThan(5 << 20);
+  }
+
+  @Test
+  void theFirstStallsAfterALullAreSeldomTakenForAQueue() {
+    int cut = 0;
+    for (int seed = 0; seed < 400; seed++) {
+      Pacer pacer = new Pacer(320 << 10, -60 * SECOND);
+      sendAmidStalls(pacer, seed, SECOND);
+      cut += pacer.isBelowFirst() ? 1 : 0;
+    }
+
+    assertThat(cut).isLessThan(8);
+  }
+
+  private static void sendAmidStalls(Pacer pacer, long seed, long endNanos) {
+    var random = new SplittableRandom(seed);
     var reports = new ArrayDeque<Report>();
     long stallStart = 0;
     long stallEnd = 0;
-    for (long now = 0; now < END_NANOS; now += MILLI) {
+    for (long now = 0; now < endNanos; now += MILLI) {
       if (now >= stallEnd) {
         stallStart = now + (long) (random.nextExponential() * 30 * MILLI);
         stallEnd = stallStart + (long) (random.nextExponential() * 60 * MILLI);
@@ -131,7 +149,6 @@ class PacerTest {
         reports.add(new Report(now + held + 80 * MILLI, bytes, held + random.nextLong(10 * MILLI)));
       }
     }
-    assertThat(pacer.sentBytes() / (END_NANOS / SECOND)).isGreaterThan(5 << 20);
   }
 
   @Test
