@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.lattice.domain.shard.ShardMap;
 
 /** The leader is lost at some moment of a change that a follower has sent it. */
 final class AccountsAcrossLeadersTest {
@@ -30,6 +31,24 @@ final class AccountsAcrossLeadersTest {
     federation.await("it is answered", token::isDone);
     assertThat(token).isCompleted();
     assertThat(tokens()).isEqualTo(before + 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("moments")
+  void anOperatorsCommandsAreDoneWithinASecond(int micros) {
+    federation.runFor(Duration.ofSeconds(2));
+    SimulatedNode leader = domain.leader();
+    SimulatedNode follower = domain.nodes().get((leader.number() + 1) % SimulatedDomain.NODES);
+
+    var noted = follower.domain().operator().noteBackup(1234);
+    var split = follower.domain().operator().halve(ShardMap.ROOT);
+    federation.runFor(ofNanos(1000L * micros));
+    leader.kill();
+
+    federation.await(
+        "both are answered", Duration.ofSeconds(1), () -> noted.isDone() && split.isDone());
+    assertThat(noted).isCompleted();
+    assertThat(split).isCompletedWithValue(true);
   }
 
   static IntStream moments() {

@@ -1,6 +1,7 @@
 package org.lattice.domain.lead;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -58,7 +59,7 @@ public final class Leadership implements Ledger.Listener {
   private final DomainPressure pressure;
   private final Succession succession;
   private final NodeCalls calls;
-  private final Map<Long, CompletableFuture<Boolean>> requests = new HashMap<>();
+  private final Map<Long, CompletableFuture<Outcome>> requests = new HashMap<>();
 
   private final List<Command> awaitingLeader = new ArrayList<>();
 
@@ -80,6 +81,12 @@ public final class Leadership implements Ledger.Listener {
   private long healthSentNanos;
   private long healthHeardNanos;
   private long earlierHealthEndNanos;
+
+  private enum Outcome {
+    APPLIED,
+    OUTDATED,
+    LOST
+  }
 
   /** What a node hears from the leader. */
   public interface Listener {
@@ -175,30 +182,35 @@ public final class Leadership implements Ledger.Listener {
     }
   }
 
-  /** Sends a command once. Completes when this node has applied it. */
+  /**
+   * Completes when this node has applied the command. It is sent again only once it is sure that a
+   * change of leader has lost it, so it is applied at most once.
+   */
   public CompletableFuture<Void> request(Command command) {
-    return attempt(command).thenAccept(_ -> {});
+    return await(command, this::sendAsOffer)
+        .thenCompose(outcome -> outcome == Outcome.LOST ? request(command) : completedFuture(null));
   }
 
-  /** As {@link #request}, and says whether the rows that the command expects were still so. */
+  /**
+   * Sends a command once, and says whether it took effect. It has not if the rows that it expects
+   * have changed, or a change of leader has lost it.
+   */
   public CompletableFuture<Boolean> attempt(Command command) {
-    return attempt(command, this::sendOnceLed);
+    return attempt(command, this::sendAsOffer);
   }
 
-  /** As {@link #attempt}, and also false once it is sure that a change of leader has lost it. */
   public CompletableFuture<Boolean> offer(Command command) {
-    return attempt(
-        command,
-        ticketed -> {
-          offers.add(ticketed.getTicket());
-          sendOnceLed(ticketed);
-        });
+    return attempt(command);
   }
 
   /** The same, by another way to the log. */
   public CompletableFuture<Boolean> attempt(Command command, Consumer<Command> way) {
+    return await(command, way).thenApply(Outcome.APPLIED::equals);
+  }
+
+  private CompletableFuture<Outcome> await(Command command, Consumer<Command> way) {
     long ticket = loop.random().nextLong() | 1;
-    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    CompletableFuture<Outcome> done = new CompletableFuture<>();
     requests.put(ticket, done);
     Command ticketed = command.toBuilder().setTicket(ticket).build();
     way.accept(ticketed);
@@ -258,10 +270,10 @@ public final class Leadership implements Ledger.Listener {
 
   @Override
   public void applied(Command command) {
-    CompletableFuture<Boolean> done = requests.get(command.getTicket());
+    CompletableFuture<Outcome> done = requests.get(command.getTicket());
     if (done != null) {
       offers.remove(command.getTicket());
-      loop.execute(() -> done.complete(!command.getOutdated()));
+      loop.execute(() -> done.complete(command.getOutdated() ? Outcome.OUTDATED : Outcome.APPLIED));
     }
   }
 
@@ -374,7 +386,7 @@ public final class Leadership implements Ledger.Listener {
       leader.close();
       leader = null;
     }
-    List<CompletableFuture<Boolean>> waiting = List.copyOf(requests.values());
+    List<CompletableFuture<Outcome>> waiting = List.copyOf(requests.values());
     requests.clear();
     offers.clear();
     waiting.forEach(
@@ -383,7 +395,8 @@ public final class Leadership implements Ledger.Listener {
                 new UnavailableException("the server was interrupted; try again")));
   }
 
-  private void sendOnceLed(Command command) {
+  private void sendAsOffer(Command command) {
+    offers.add(command.getTicket());
     if (leaderNode == ReplicatedLog.NO_LEADER) {
       awaitingLeader.add(command);
     } else {
@@ -403,8 +416,8 @@ public final class Leadership implements Ledger.Listener {
 
   private void giveUp(long ticket) {
     if (offers.remove(ticket)) {
-      CompletableFuture<Boolean> done = requireNonNull(requests.get(ticket));
-      loop.execute(() -> done.complete(false));
+      CompletableFuture<Outcome> done = requireNonNull(requests.get(ticket));
+      loop.execute(() -> done.complete(Outcome.LOST));
     }
   }
 
