@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
@@ -125,11 +126,30 @@ public final class Slowness {
           Math.round(100 * Math.max(absent.getAsDouble(), stalls.share())));
       owner.reportsChanged();
     }
-    if (slow) {
+    if (slow || absent.getAsDouble() >= SLOW_SHARE) {
       map.get().shards().stream()
           .filter(shard -> roll.seat(self, shard).getLeading())
-          .forEach(shard -> owner.handOver(shard.number(), successors(shard)));
+          .forEach(this::handOverIfBetter);
     }
+  }
+
+  /**
+   * A hand-over costs far less than moving the clients. So any number of robbed nodes may give away
+   * the shards for which too little time is left. See journal/handing-over-warm.md.
+   */
+  private void handOverIfBetter(ShardMap.Shard shard) {
+    double share = absent.getAsDouble();
+    if (slow) {
+      owner.handOver(shard.number(), successors(shard));
+    } else if (roll.seat(self, shard).getBusy() >= SHORT_SHARE * (1 - share)) {
+      owner.handOver(
+          shard.number(),
+          successors(shard).stream().filter(node -> isBetter(roll.report(node), share)).toList());
+    }
+  }
+
+  private static boolean isBetter(@Nullable NodeReport other, double share) {
+    return other != null && !other.getSlow() && MARGIN * other.getStalled() < share;
   }
 
   /**
@@ -177,9 +197,7 @@ public final class Slowness {
   /** Than this one, among the nodes that are heard. One of two is enough. */
   private boolean areMostBetter(double share) {
     List<NodeReport> others = others().map(roll::report).filter(Objects::nonNull).toList();
-    long better =
-        others.stream().filter(its -> !its.getSlow() && MARGIN * its.getStalled() < share).count();
-    return 2 * better > others.size();
+    return 2 * others.stream().filter(its -> isBetter(its, share)).count() > others.size();
   }
 
   /**

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.shard.Roll;
@@ -21,6 +24,7 @@ import org.lattice.platform.simulated.SimulatedProcess;
 class SlownessTest implements Slowness.Owner {
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess loop = scheduler.newProcess("node");
+  private final Set<Integer> successors = new HashSet<>();
 
   @ParameterizedTest
   @CsvSource({"0.1, true", "0.5, false"})
@@ -102,6 +106,28 @@ class SlownessTest implements Slowness.Owner {
     assertThat(isSlowAmong(all, 0.6)).isEqualTo(slow);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0.4, 0.5, 0.1, true",
+    "0.4, 0.3, 0.1, false",
+    "0.4, 0.5, 0.2, false",
+    "0.2, 0.9, 0, false"
+  })
+  void aRobbedNodeThatMayNotLeaveStillHandsOverAShardThatRunsShort(
+      double absent, float thread, float seats, boolean handsOver) {
+    NodeReport well = NodeReport.newBuilder().setBusy(0.5f).build();
+    List<NodeReport> all = new ArrayList<>(Collections.nCopies(12, well));
+    NodeReport.Builder own = well.toBuilder();
+    own.addCopiesBuilder().setRole(CopyReport.Role.SEAT).setLeading(true).setBusy(thread);
+    all.set(0, own.build());
+    all.set(1, well.toBuilder().setStalled(0.35f).build());
+    all.set(2, well.toBuilder().setStalled(seats).build());
+    all.set(11, well.toBuilder().setStalled(0.5f).setSlow(true).build());
+
+    assertThat(isSlowAmong(all, absent)).isFalse();
+    assertThat(successors).isEqualTo(handsOver ? Set.of(2) : Set.of());
+  }
+
   private boolean isSlowAmong(NodeReport each, double absent) {
     return isSlowAmong(Collections.nCopies(ShardMap.SEATS, each), absent);
   }
@@ -131,7 +157,9 @@ class SlownessTest implements Slowness.Owner {
   }
 
   @Override
-  public void handOver(int shard, List<Integer> nodes) {}
+  public void handOver(int shard, List<Integer> nodes) {
+    successors.addAll(nodes);
+  }
 
   @Override
   public void reportsChanged() {}
