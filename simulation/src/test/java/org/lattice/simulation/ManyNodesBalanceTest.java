@@ -2,6 +2,7 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -128,6 +129,33 @@ class ManyNodesBalanceTest extends ShardStory {
     assertThat(usedFromAfar()).doesNotContain(slow.number());
     federation.runFor(ofSeconds(70));
     assertThat(deaf.isClosed()).isFalse();
+    cure.run();
+  }
+
+  @Test
+  void gatewaysTurnToACopyThatHasComeBackOneAfterAnother() {
+    List<Integer> seats = requireNonNull(sharded.leader().shards().map().shard(LEFT)).nodes();
+    SimulatedNode away = sharded.nodes().get(usedFromAfar().getFirst());
+    SimulatedNode slow =
+        seats.stream()
+            .map(sharded.nodes()::get)
+            .filter(node -> !node.equals(away) && !copy(node, LEFT).logStatus().leading())
+            .findFirst()
+            .orElseThrow();
+    away.kill();
+    Runnable cure = slow.process().starve(ofMillis(50), ofMillis(150));
+    federation.runFor(ofSeconds(40));
+    assertThat(usedFromAfar()).doesNotContain(away.number(), slow.number());
+
+    away.restart();
+    federation.await("one has turned", () -> usedFromAfar().contains(away.number()));
+    federation.runFor(ofSeconds(1));
+
+    assertThat(usedFromAfar().stream().filter(node -> node == away.number())).hasSizeLessThan(4);
+    federation.runFor(ofSeconds(25));
+    assertThat(usedFromAfar()).hasSizeGreaterThan(5).doesNotContain(slow.number());
+    assertThat(usedFromAfar())
+        .noneMatch(node -> copy(sharded.nodes().get(node), LEFT).logStatus().leading());
     cure.run();
   }
 

@@ -44,6 +44,9 @@ public final class Balance {
 
   private static final int SENT_AWAY_PER_TICK = 20;
 
+  /** A slow node that is kept from running for this much of the time is emptied in haste. */
+  private static final double HARDLY_RUNS_SHARE = 0.7;
+
   /** A sibling that has been missing this much longer is not just slow. */
   private static final int TICKS_UNTIL_FAILED = 10;
 
@@ -171,7 +174,7 @@ public final class Balance {
     fit.keySet().removeIf(node -> isDraining(node) || slow.contains(node));
     Spread spread = new Spread(own, fit);
     if (draining || slow.contains(settings.node())) {
-      drain(spread);
+      drain(draining || hardlyRuns() ? spread.emptying() : spread.easing());
     } else if (all >= settings.crowd()) {
       List<Move> moves = spread.settling(loop.nanos() - easyNanos > OVERLOAD_NANOS);
       moves.forEach(this::move);
@@ -279,11 +282,16 @@ public final class Balance {
     return own == null ? share : Math.max(share, (share + own.getBusy()) / 2);
   }
 
+  private boolean hardlyRuns() {
+    NodeReport own = neighbours.roll().report(settings.node());
+    return own != null && own.getStalled() >= HARDLY_RUNS_SHARE;
+  }
+
   /** A node that is only slow sends nobody away. */
-  private void drain(Spread spread) {
+  private void drain(List<Move> moves) {
     gateways.forEach(gateway -> gateway.post(gateway.standbys()::dropAll));
     if (loop.nanos() - stayingNanos < DRAIN_NANOS) {
-      spread.emptying().forEach(this::move);
+      moves.forEach(this::move);
     } else {
       gateways.forEach(
           gateway -> gateway.post(() -> gateway.connections().sendAway(SENT_AWAY_PER_TICK)));

@@ -47,8 +47,13 @@ final class Finder implements Tunnels.Owner {
   /** For so long, a copy that has said that it does not serve is believed. */
   private static final long IDLE_NANOS = SECOND;
 
-  /** A copy that has become the leader is left after once to twice this, not by all at once. */
-  private static final long LEADER_NANOS = 10 * SECOND;
+  /** A copy that has become the leader is left only after this, since it may hand over again. */
+  private static final long LEADER_NANOS = 5 * SECOND;
+
+  // Each gateway brings about a thousand resumes, and all see a better copy at the same moment. So
+  // those that could stay leave a leader's copy, or a slow node's, at some time within these.
+  private static final int LEAVING_LEADER_MILLIS = 20_000;
+  private static final int LEAVING_SLOW_MILLIS = 5000;
 
   // Ticks are counted, so that this thread's own pause is no silence of the others.
   private static final int TICKS_UNTIL_CUT_OFF = 3;
@@ -207,8 +212,18 @@ final class Finder implements Tunnels.Owner {
     if (!present.isLocal() && routes.gateway().isSlow(present.node())) {
       return true;
     }
-    long stagger = Math.floorMod(Routes.liking(address, shard), LEADER_NANOS / MILLI) * MILLI;
-    return !leads && !present.isLocal() && present.leadingNanos() > LEADER_NANOS + stagger;
+    return !leads && !present.isLocal() && present.leadingNanos() > LEADER_NANOS;
+  }
+
+  /** For how long a better copy must have been on offer. */
+  private long staggerNanos(int shard) {
+    Passage present = routes.toShard(shard);
+    if (present == null || !present.isSound(loop.nanos()) || present.isStuck(loop.nanos())) {
+      return 0;
+    }
+    boolean slow = routes.gateway().isSlow(present.node());
+    int mostMillis = slow ? LEAVING_SLOW_MILLIS : LEAVING_LEADER_MILLIS;
+    return Math.floorMod(Routes.liking(address, shard), mostMillis) * MILLI;
   }
 
   private boolean isSlow(int seat) {
@@ -242,6 +257,11 @@ final class Finder implements Tunnels.Owner {
 
     private @Nullable Passage dialed;
     private long dialedNanos;
+
+    // When a better copy was first on offer without a break, and when last.
+    private long firstBetterNanos;
+    private long lastBetterNanos = loop.nanos() - IDLE_NANOS;
+
     private int unanswered;
 
     Search(int shard) {
@@ -292,12 +312,18 @@ final class Finder implements Tunnels.Owner {
               Comparator.comparing((Map.Entry<Integer, Boolean> offer) -> isSlow(offer.getKey()))
                   .thenComparing(Map.Entry::getValue)
                   .thenComparingInt(offer -> Routes.liking(address, offer.getKey())))
-          .ifPresent(
-              best -> {
-                dialed = Passage.through(tunnels.open(best.getKey()), routes);
-                dialedNanos = loop.nanos();
-              });
+          .ifPresent(best -> dialInTurn(best.getKey()));
       offers.clear();
+    }
+
+    private void dialInTurn(int seat) {
+      long now = loop.nanos();
+      firstBetterNanos = now - lastBetterNanos < IDLE_NANOS ? firstBetterNanos : now;
+      lastBetterNanos = now;
+      if (now - firstBetterNanos >= staggerNanos(shard)) {
+        dialed = Passage.through(tunnels.open(seat), routes);
+        dialedNanos = now;
+      }
     }
   }
 }

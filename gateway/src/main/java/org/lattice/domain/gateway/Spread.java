@@ -47,6 +47,8 @@ final class Spread {
   /** To a node that is idle, from all others together. */
   private static final double MOST_MOVES_PER_SECOND = 350;
 
+  private static final double LEAST_EASING_PER_SECOND = 150;
+
   /** An {@code urgent} one takes those who type or watch typing first, and any other the idle. */
   record Move(int node, double perSecond, boolean urgent) {}
 
@@ -79,6 +81,17 @@ final class Spread {
     double part = 1 + (double) own.getClients() / Math.max(1, takers.size());
     return takers.entrySet().stream()
         .map(to -> new Move(to.getKey(), Math.min(part, mostPerSecond(to.getValue())), true))
+        .toList();
+  }
+
+  /**
+   * For a node that still does a good part of its work. Each move takes from the time that it
+   * lacks, and the first to go, who are the busy ones, relieve it most.
+   */
+  List<Move> easing() {
+    double each = Math.max(LEAST_EASING_PER_SECOND, SLOWLY * own.getClients()) / takers.size();
+    return emptying().stream()
+        .map(move -> new Move(move.node(), Math.min(each, move.perSecond()), true))
         .toList();
   }
 

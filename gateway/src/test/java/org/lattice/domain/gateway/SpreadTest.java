@@ -26,6 +26,21 @@ final class SpreadTest {
   }
 
   @Test
+  void aSlowNodeEasesItsClientsOffAtAQuarterOfADrainsPace() {
+    NodeLoad each =
+        NodeLoad.newBuilder().setClients(12_500).setBusy(0.5).setMostClients(MOST_CLIENTS).build();
+    var siblings = new TreeMap<Integer, NodeLoad>();
+    IntStream.range(1, 12).forEach(node -> siblings.put(node, each));
+    Spread spread = new Spread(each, siblings);
+
+    assertThat(spread.emptying().stream().mapToDouble(Spread.Move::perSecond).sum())
+        .isGreaterThan(3000);
+    assertThat(spread.easing().stream().mapToDouble(Spread.Move::perSecond).sum())
+        .isBetween(800.0, 900.0);
+    assertThat(spread.easing()).hasSize(11).allMatch(Spread.Move::urgent);
+  }
+
+  @Test
   void nodesThatAreAllOverloadedKeepTheirClients() {
     clients = twelve(12_500);
 
