@@ -26,6 +26,7 @@ import org.lattice.domain.passage.HandedBack;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.passage.ToShard;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -33,7 +34,7 @@ import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Status;
 
 /** One client's part in this shard: its viewers and its runs. Its socket is at a gateway. */
-final class Session {
+final class Session extends Chain.Link<Session> {
   private static final int MESSAGES_PER_STEP = 16;
 
   /** So much missed history may be on its way before the gateway gives more room. */
@@ -457,6 +458,7 @@ final class Session {
             || submit.afterDeferral();
     if (sessions.views().has(submit.conversation()) || mayStart()) {
       resumeNow(submit.conversation());
+      sessions.submits(this);
       sessions.views().of(submit.conversation()).submissions().submit(this, delta, afterDeferral);
     }
   }

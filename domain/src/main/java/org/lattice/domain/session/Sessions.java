@@ -26,6 +26,7 @@ import org.lattice.domain.setup.Feature;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.domain.split.SharedAccounts;
+import org.lattice.platform.Chain;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
@@ -42,6 +43,10 @@ public final class Sessions implements Feature, Ledger.Listener {
   private final IdleResumes idleResumes;
   private final ParticipantPages participantPages;
   private final Set<Session> all = new LinkedHashSet<>();
+
+  /** Those that had a run when their waits were last read, or have submitted since. */
+  private final Chain<Session> writing = new Chain<>();
+
   private final Map<String, AccountUse> accounts = new HashMap<>();
   private boolean ended;
 
@@ -118,7 +123,20 @@ public final class Sessions implements Feature, Ledger.Listener {
 
   /** Gives the host of each writer that has unsaved edits here, and how long one has waited. */
   public void eachWait(ObjLongConsumer<String> waits) {
-    all.forEach(session -> session.runs.forEach(run -> run.reportWait(waits)));
+    for (Session next = writing.first(); next != null; ) {
+      Session session = next;
+      next = session.next();
+      session.runs.forEach(run -> run.reportWait(waits));
+      if (session.runs.isEmpty()) {
+        writing.remove(session);
+      }
+    }
+  }
+
+  void submits(Session session) {
+    if (!writing.contains(session)) {
+      writing.moveToEnd(session);
+    }
   }
 
   public int count() {
@@ -205,6 +223,7 @@ public final class Sessions implements Feature, Ledger.Listener {
 
   void remove(Session session) {
     all.remove(session);
+    writing.remove(session);
     session.door.sessions.remove(session.number);
     if (session.account().sessions.remove(session) && session.account().sessions.isEmpty()) {
       accounts.remove(session.address());
