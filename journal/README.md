@@ -128,6 +128,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Backups of what has changed](backups-of-changes.md) | |
 | [Hiding the past from those who are added](newcomers.md) | |
 | [Erasing whole conversations](erasure.md) | |
+| [Erasing messages](erasing-messages.md) | |
 
 ## Failover
 

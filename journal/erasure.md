@@ -17,6 +17,9 @@ The host's operator may erase in either design, so a signature of the owner woul
 
 Every word is repeated until the ledger shows its effect. The host repeats notices, since a member may be away, and a member repeats its receipt, since a hold may end years later.
 
+A hostile host could have a member store a row for any number of conversations that never existed. Answering without a row is not safe while the host still serves the history, since a notice can overtake it. So each host gets 1,000 such rows.
+Past that the member answers only once the host has dropped the conversation, and stores nothing.
+
 ## Two stages
 
 A hold must keep the history from users and for the operator. A host must also serve a member under a hold that was away. Both are the same state, `CLOSED`: the copy is whole, lists nobody, and takes nothing.
@@ -53,25 +56,12 @@ A late delta for an erased conversation is refused without being logged, and its
 
 ## What is tested, and what is not
 
-`ErasureTest` and `FalseErasureTest` tell the stories in the simulation, and read the stores and log files at each receipt. `ErasureRunTest` erases at random under the random runs' faults, less the four that bring visitors.
-The usual runs do not erase, since their checker holds every server to the whole history. The system case `erasure` uses history that 0.5.0 stored, a split host, a hold, an old member and a restore, and checks with `find-text`.
+`ErasureTest` and `FalseErasureTest` tell the stories in the simulation, and read the stores and log files at each receipt. `ErasureRunTest` erases at random under all of the random runs' faults. Four were left out at first, after 7 of 30 seeds failed with one of them. The test had replaced the checker as the federation's observer, while the visitors that those faults bring still reported to it, so it judged them by an empty history.
+The checker now stays, and stops judging a conversation once its host has erased it. The usual runs erase only messages. The system case `erasure` uses history that 0.5.0 stored, a split host, a hold, an old member and a restore, and checks with `find-text`.
 That tool could not read an index segment that was not committed yet, which a stopped node often has. It now opens each segment by itself.
 
 **The cost to typists is not measured.** `many_erasures_beside_typists` is written for 50,000 conversations, and has not been run.
 
 The log's new call had a default of "done". One wrapper did not pass it on, so domains gave receipts with the secret in their logs, which the first test that read the files showed. It has no default now.
 
-## Next: one message
-
-`benchmarks/variants/unfinished/checkpoints.patch` has the canonical checkpoint. It lacks the owner's choice of history. Two ways were compared on paper, and neither is built.
-
-| | A floor with a checkpoint | Blanking the entries of a span |
-|---|---|---|
-| Readers of history | Each must handle the floor. | They go on. Hashes within the span are unknown, and match any base. |
-| A newcomer | Fetches a checkpoint, from which invitations, mentions and due files must be derived again. | Gets the usual feed. |
-| Others' playback | Is lost for the span, so an owner must confirm. | Stays, so erasing destroys no evidence. |
-| Signatures | Lost for the span | Lost too, since every base hash and link in it confirms a guess at one keystroke |
-| Binding to the signed history | The checkpoint's digest | The same digest, in an entry at the span's end. No document within the span may be shown or continued from a loan or a recovery. |
-
-Blanking was rejected at first for its lost signatures, but a floor loses them too. It looks the smaller change. Both need text that rests on the host's word to be shown as such, until its author's domain confirms it.
-Either can use the stages, holds, receipts and scrub as they are, with a number beside the conversation in `ERASURE`'s key.
+Single messages came later: [erasing-messages.md](erasing-messages.md).

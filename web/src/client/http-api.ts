@@ -191,6 +191,23 @@ export interface Erasure {
   readonly domains: Readonly<Record<string, ErasureState>>;
 }
 
+/** Which messages to erase: these, or all that meet the conditions. */
+export type MessageChoice =
+  | { readonly messages: readonly number[] }
+  | { readonly author: string; readonly deleted?: boolean }
+  | { readonly deleted: true };
+
+export interface MessageErasure {
+  /** How many of the chosen messages are erased. */
+  readonly erased: number;
+  /** How many more the account can erase. */
+  readonly erasable: number;
+  /** How many only an owner can. */
+  readonly forOwners: number;
+  /** What each would do while any are erasable, and how far it has come afterwards. */
+  readonly domains: Readonly<Record<string, ErasureState>>;
+}
+
 export type ExportFormat = "markdown" | "html" | "zip" | "history";
 
 interface AddedFile {
@@ -519,6 +536,21 @@ export class HttpApi {
   erase(conversation: string, successor?: string): Promise<Erasure> {
     const call = { method: "POST", body: { confirm: conversation, successor } };
     return this.json(`conversations/${conversation}/erasure`, call);
+  }
+
+  /** What erasing these messages would do, or how each domain stands after it. */
+  messageErasure(conversation: string, choice: MessageChoice): Promise<MessageErasure> {
+    const query = new URLSearchParams();
+    if ("messages" in choice) query.set("messages", choice.messages.join());
+    if ("author" in choice) query.set("author", choice.author);
+    if ("deleted" in choice && choice.deleted) query.set("deleted", "1");
+    return this.json(`conversations/${conversation}/erasure/messages?${query.toString()}`);
+  }
+
+  /** Erases messages, with their earlier wordings and files, at every member. It cannot be undone. */
+  eraseMessages(conversation: string, choice: MessageChoice): Promise<MessageErasure> {
+    const call = { method: "POST", body: { confirm: conversation, ...choice } };
+    return this.json(`conversations/${conversation}/erasure/messages`, call);
   }
 
   /** When that version was made, and whether any followed it. Nothing if it has another hash. */

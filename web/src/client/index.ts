@@ -18,7 +18,15 @@ export { checkRoom, LimitError } from "./document/limits";
 export { LocalDocument } from "./document/local-document";
 export { EVERYONE, silenced } from "./document/mentions";
 export type { Message } from "./document/message";
-export { type Change, type Op, type Role, ROLES, type Span, type Step } from "./document/ops";
+export {
+  type Change,
+  isErasure,
+  type Op,
+  type Role,
+  ROLES,
+  type Span,
+  type Step,
+} from "./document/ops";
 export * from "./document/origins";
 export { UndoHistory } from "./document/undo";
 export * from "./http-api";

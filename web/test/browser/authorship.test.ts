@@ -113,7 +113,7 @@ test("a deleted message keeps its private replies", async () => {
   const reply = alice.page.locator(".private-reply").getByText("Between us");
   await reply.waitFor();
   await alice.choose(0, "Delete");
-  await alice.reads("anyone added later");
+  await alice.reads("stays in the history");
   await alice.button("Delete").click();
   await alice.reads("This message was deleted");
   await alice.page.reload();

@@ -48,3 +48,57 @@ test("erasing only what was deleted goes on in a new conversation", async () => 
   await expect.poll(() => alice.texts()).toEqual(["The pool is full."]);
   await expect.poll(() => conversation.access).toBe("erased");
 });
+
+test("an author erases a message, which leaves every screen, and typing goes on", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("The pool is full."));
+  await saved(conversation);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.composer.click();
+  await bob.type("hunter2");
+  await alice.reads("hunter2");
+
+  await bob.choose(1, "Erase, with its history");
+  await bob.reads("Everyone loses 1 message");
+  await bob.reads("will erase it");
+  await inspectWideAndNarrow(bob, "erase-message");
+  await bob.page.getByRole("button", { name: "Erase", exact: true }).click();
+  await bob.reads("Erased: 1 message.");
+  await bob.button("Done").click();
+
+  for (const person of [alice, bob])
+    await expect.poll(() => person.texts()).toEqual(["The pool is full."]);
+  await bob.composer.click();
+  await bob.type("Changed it.");
+  await expect.poll(() => alice.texts()).toEqual(["The pool is full.", "Changed it."]);
+});
+
+test("an owner erases what was deleted, and then all that one person wrote", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("The pool is full."));
+  const secret = conversation.edit((edits) => edits.post("hunter2"));
+  await saved(conversation);
+  conversation.edit((edits) => edits.deleteMessage(secret));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.composer.click();
+  await bob.type("Forget me");
+
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.reads("Forget me");
+  await alice.button("Conversation actions").click();
+  await alice.page.getByText("Erase messages").click();
+  const erase = alice.page.getByRole("button", { name: "Erase", exact: true });
+  await alice.reads("Everyone loses 1 message");
+  await inspectWideAndNarrow(alice, "erase-messages");
+  await erase.click();
+  await alice.reads("Erased: 1 message.");
+  expect(await bob.texts()).toContain("Forget me");
+
+  await alice.page.getByLabel("Which").selectOption(BOB);
+  await alice.reads("Everyone loses 1 message");
+  await erase.click();
+  await expect
+    .poll(() => conversation.document?.messages.map((it) => it.deleted))
+    .toEqual([false, true, true]);
+  await alice.button("Done").click();
+  await expect.poll(() => alice.texts()).toEqual(["The pool is full."]);
+});

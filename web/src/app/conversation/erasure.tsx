@@ -6,7 +6,7 @@ import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { describe, isUnanswered } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 
-const REFRESH_MS = 5000;
+export const REFRESH_MS = 5000;
 const CONFIRMATION = "erase";
 
 const STATES: Readonly<Record<ErasureState, string>> = {
@@ -19,13 +19,12 @@ const STATES: Readonly<Record<ErasureState, string>> = {
   unsupported: "runs an older release, and keeps it until it upgrades",
 };
 
-function Domains({ erasure }: { erasure: Erasure }) {
+export function Domains({ domains, isAfter }: { domains: Erasure["domains"]; isAfter: boolean }) {
   return (
     <ul aria-label="Servers" style={{ listStyle: "none" }}>
-      {Object.entries(erasure.domains).map(([domain, state]) => (
+      {Object.entries(domains).map(([domain, state]) => (
         <li key={domain}>
-          <b>{domain}</b>{" "}
-          {erasure.erased && state === "pending" ? "has not done so yet" : STATES[state]}
+          <b>{domain}</b> {isAfter && state === "pending" ? "has not done so yet" : STATES[state]}
         </li>
       ))}
     </ul>
@@ -88,7 +87,7 @@ export function EraseDialog({ conversation }: { conversation: Conversation }) {
           />
           Keep the present text and files, in a new conversation with the same people
         </label>
-        {outlook && <Domains erasure={outlook} />}
+        {outlook && <Domains domains={outlook.domains} isAfter={outlook.erased} />}
         <p class="note">
           Exports, earlier backups, private replies and whatever people have copied stay. If a
           password was here, change it.
@@ -129,7 +128,7 @@ export function ErasureReport({ id }: { id: string }) {
   return erasure ? (
     <div class="notice info">
       <p>{erasure.by === "operator" ? "Its host's operator" : erasure.by} erased it.</p>
-      <Domains erasure={erasure} />
+      <Domains domains={erasure.domains} isAfter />
     </div>
   ) : null;
 }

@@ -29,6 +29,7 @@ import { absencesIn, isPresent } from "./absences";
 import { withEveryone } from "./crowds";
 import { EraseDialog } from "./erasure";
 import { HereNow } from "./here-now";
+import { EraseMessagesDialog } from "./message-erasure";
 import { isGone, plainText } from "./outline";
 import { PeopleDialog, peopleOf } from "./people-dialog";
 import { parentOf } from "./private-replies";
@@ -112,6 +113,13 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
       danger: true,
       run: () => withEveryone(conversation, () => leave(session, conversation)),
     },
+    isOpen &&
+      conversation.canEdit && {
+        label: "Erase messages",
+        icon: Eraser,
+        danger: true,
+        run: () => openDialog(<EraseMessagesDialog conversation={conversation} />),
+      },
     isOpen &&
       conversation.document?.participants.get(session.address) === "owner" && {
         label: "Erase conversation",

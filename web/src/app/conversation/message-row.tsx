@@ -1,5 +1,6 @@
 import { useComputed } from "@preact/signals";
 import {
+  Eraser,
   Link,
   Lock,
   MessageSquareText,
@@ -24,6 +25,7 @@ import { fullTime, messageTime } from "../ui/times";
 import { copyText } from "../ui/toasts";
 import { withEveryone } from "./crowds";
 import { EditedNote } from "./edited-note";
+import { EraseMessagesDialog } from "./message-erasure";
 import { isGone, type Row } from "./outline";
 import { PrivateReplyDialog } from "./private-reply-dialog";
 import type { Stage } from "./stage";
@@ -174,7 +176,7 @@ function Actions(props: RowProps) {
     new URL(hrefOf({ conversation: stage.conversation?.id, message: message.id }), location.href);
   const question = {
     title: "Delete this message?",
-    text: "It goes for everyone, but its replies stay, private ones too. Its text stays in the history, which everyone here, and anyone added later, can read.",
+    text: "It goes for everyone, but its replies stay, private ones too. Its text stays in the history, which everyone here can read, unless it is erased.",
     action: "Delete",
   };
   const items = () => [
@@ -210,6 +212,17 @@ function Actions(props: RowProps) {
       danger: true,
       run: () => confirmThen(question, () => stage.actions.deleteConfirmed(message)),
     },
+    mayChange &&
+      (mayLock || message.author === stage.author) && {
+        label: "Erase, with its history",
+        icon: Eraser,
+        danger: true,
+        run: () =>
+          stage.conversation &&
+          openDialog(
+            <EraseMessagesDialog conversation={stage.conversation} message={message.id} />,
+          ),
+      },
   ];
   return (
     <div class="actions">

@@ -50,7 +50,8 @@ export function PlaybackPage({ id }: { id: string }) {
       </header>
       {!loading && playback.from > 0 && (
         <p class="notice info">
-          This begins when you were added. An owner can share the earlier history, under People.
+          This begins when you were added, or at an erasure that your server has yet to finish. An
+          owner can share the history from before you came, under People.
         </p>
       )}
       {playback.state.value === "truncated" && (

@@ -4,6 +4,7 @@ import {
   type Change,
   type HttpApi,
   isControl,
+  isErasure,
   isLockKey,
   LocalDocument,
   type Op,
@@ -96,11 +97,16 @@ export class Playback {
   }
 }
 
-export function describeChange({ ops }: Change): string {
+export function describeChange(change: Change): string {
+  const { ops } = change;
+  const isSalt = change.author.startsWith("_server@") && ops.some(isSaltOp);
+  if (isSalt || isErasure(change)) return "erased messages";
   if (ops.some(isAnnouncement)) return "brought back text";
   const op = ops.findLast((it) => it.kind === "deleteMessage") ?? ops.at(-1);
   return op ? describeOp(op) : "changed nothing";
 }
+
+const isSaltOp = (op: Op) => op.kind === "setAttribute" && op.key.startsWith("erase.");
 
 function describeOp(op: Op): string {
   switch (op.kind) {

@@ -123,6 +123,11 @@ export function Notices({ conversation }: { conversation: Conversation }) {
           Your server cannot check by itself that edits from there are genuine.
         </Notice>
       )}
+      {conversation.isOnHostsWord && (
+        <Notice title={`${hostName} vouches for part of this history.`} kind="info">
+          Messages were erased from it, so your server cannot check who wrote the rest of that part.
+        </Notice>
+      )}
       {deferral && (
         <Notice title="Your server is not taking edits just now.">
           They stay on this device and will be sent again.

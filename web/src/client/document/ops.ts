@@ -32,6 +32,12 @@ export function isRoleChangeMark(op: Op | undefined): boolean {
   return op?.kind === "setAttribute" && op.key === ROLE_CHANGE_MARK.key && op.value === "";
 }
 
+/** Whether it is a host's mark, which erases the messages that it deletes. */
+export function isErasure({ author, ops }: Change): boolean {
+  const last = ops.at(-1);
+  return last?.kind === "setAttribute" && last.key === "erased" && author.startsWith("_server@");
+}
+
 /** One version of a history, rebased so that it applies to the version before. */
 export interface Change {
   readonly author: string;

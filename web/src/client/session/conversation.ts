@@ -4,7 +4,7 @@ import { checkParticipant, Edits } from "../document/edits";
 import { LocalDocument } from "../document/local-document";
 import { lockKey, type Restriction, restrictionKey } from "../document/controls";
 import type { Message } from "../document/message";
-import type { Change, Role } from "../document/ops";
+import { type Change, isErasure, type Role } from "../document/ops";
 import * as wire from "../generated/lattice/client_pb";
 import type { Outgoing } from "./connection";
 import { EarlierWriters } from "./earlier-writers";
@@ -54,6 +54,8 @@ export class Conversation {
   host: HostStatus = { state: "live" };
   /** The authors' domains whose roots the account's server has only the host's word for. */
   vouched: readonly string[] = [];
+  /** Whether an erasure has left some versions with no signature that the server could check but the host's. */
+  isOnHostsWord = false;
   /** Each snapshot or refusal makes a new one, with new messages and items. The old ones take no edits. */
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
@@ -361,6 +363,7 @@ export class Conversation {
     if (this.hasStatus) return;
     this.host = { state: "live" };
     this.vouched = [];
+    this.isOnHostsWord = false;
   }
 
   receiveUpdate(update: wire.Update): void {
@@ -435,9 +438,11 @@ export class Conversation {
     this.askForParticipants();
   }
 
-  receiveStatus({ state, version, target, reason, vouched }: wire.Status): void {
+  receiveStatus(status: wire.Status): void {
+    const { state, version, target, reason, vouched } = status;
     this.hasStatus = true;
     this.vouched = vouched;
+    this.isOnHostsWord = status.hostsWordThrough > 0;
     if (state === wire.Status_State.CATCHING_UP) {
       this.host = { state: "catchingUp", version: Number(version), target: Number(target) };
     } else if (state === wire.Status_State.STOPPED) {
@@ -546,8 +551,11 @@ export class Conversation {
     }
     const end = document.applyRemote(change);
     if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
+    // This writer's next delta would name its last, and so confirm a guess at what that held.
+    if (isErasure(change) && this.isSettled && !this.takeover)
+      this.writer = new Writer(this.id, this.parts.address);
     if (!end || mine) return;
-    this.presence.edited(change, end, this.host.state === "live");
+    if (!isErasure(change)) this.presence.edited(change, end, this.host.state === "live");
     for (const op of change.ops)
       if (op.kind === "edit") this.parts.announcer.tell(this.othersEdits, op.message);
   }

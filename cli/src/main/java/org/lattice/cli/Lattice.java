@@ -10,6 +10,7 @@ import org.lattice.cli.operate.BackupCommand;
 import org.lattice.cli.operate.DiscoverCommand;
 import org.lattice.cli.operate.EndRecoveryCommand;
 import org.lattice.cli.operate.EraseCommand;
+import org.lattice.cli.operate.EraseMessagesCommand;
 import org.lattice.cli.operate.ErasuresCommand;
 import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FindTextCommand;
@@ -75,6 +76,7 @@ import picocli.CommandLine.ScopeType;
       HoldsCommand.class,
       RetentionCommand.class,
       EraseCommand.class,
+      EraseMessagesCommand.class,
       ErasuresCommand.class,
       ScrubCommand.class,
       BenchCommand.class,

@@ -476,6 +476,7 @@ public final class OpenConversation {
   private void setStatus(Status next) {
     if (next.getState() != Status.State.LIVE
         || status.getState() != Status.State.LIVE
+        || next.getHostsWordThrough() != status.getHostsWordThrough()
         || !next.getVouchedList().equals(status.getVouchedList())) {
       status = next;
       listener.statusChanged(next);

@@ -113,6 +113,23 @@ public final class Conversation extends Document implements Roster {
     return head.keyTimeMillis;
   }
 
+  public ErasedMessages erased() {
+    return writers.erased;
+  }
+
+  /**
+   * As a follower: takes the hash that a segment has for this version, which differs where a
+   * {@linkplain Blanks blank} span begins or ends. Returns false if it is of another history.
+   */
+  public boolean continueFrom(ByteString hash) {
+    if (hash.equals(head.hash)) {
+      return true;
+    }
+    boolean agrees = Blanks.agree(hash, head.hash);
+    head = agrees ? new Head(head.version, hash, head.keyTimeMillis) : head;
+    return agrees;
+  }
+
   /** About how many bytes of heap this takes now. It does not walk the messages. */
   public long weight() {
     return EMPTY_BYTES

@@ -14,6 +14,7 @@ import org.lattice.document.proto.DocumentProto;
 /** What one writer submits: operations that apply together or not at all. Immutable. */
 public final class Delta {
   static final int LINK_BYTES = 16;
+  private static final byte[] ZEROS = new byte[Sha256.BYTES];
 
   /** The encoding lies here from {@link #start} up to {@link #end}, perhaps within an entry's. */
   private final byte[] array;
@@ -155,6 +156,11 @@ public final class Delta {
     return UnsafeByteOperations.unsafeWrap(array, baseHashEnd - Sha256.BYTES, Sha256.BYTES);
   }
 
+  /** Whether it is what an erasure has left of one. See {@link Blanks}. */
+  public boolean isBlank() {
+    return Arrays.equals(array, baseHashEnd - Sha256.BYTES, baseHashEnd, ZEROS, 0, Sha256.BYTES);
+  }
+
   public ByteString previous() {
     return UnsafeByteOperations.unsafeWrap(array, opsStart - previousBytes(), previousBytes());
   }
@@ -163,10 +169,12 @@ public final class Delta {
     return number == 1 ? 0 : LINK_BYTES;
   }
 
-  /** Whether this is a first delta, or its {@link #previous} is the link. */
+  /** Whether this is a first delta, its {@link #previous} is the link, or either is blank. */
   boolean follows(byte[] link) {
     return number == 1
-        || Arrays.equals(array, opsStart - LINK_BYTES, opsStart, link, 0, LINK_BYTES);
+        || Arrays.equals(array, opsStart - LINK_BYTES, opsStart, link, 0, LINK_BYTES)
+        || isBlank()
+        || Arrays.equals(link, 0, LINK_BYTES, ZEROS, 0, LINK_BYTES);
   }
 
   /** The size of the author, writer and number, which come first. */
@@ -201,7 +209,7 @@ public final class Delta {
   }
 
   void copyLinkTo(byte[] link) {
-    System.arraycopy(digestBytes(), 0, link, 0, LINK_BYTES);
+    System.arraycopy(isBlank() ? ZEROS : digestBytes(), 0, link, 0, LINK_BYTES);
   }
 
   private byte[] digestBytes() {

@@ -29,6 +29,7 @@ final class Draft {
   private @Nullable Map<Long, ItemTree> forks;
 
   private final Budget budget = new Budget();
+  private final @Nullable ErasedMessages erased;
   private Attributes attributes;
   private Totals totals;
 
@@ -42,6 +43,7 @@ final class Draft {
     this.writer = conversation.writers.get(delta.writer());
     this.authorRole = admit(conversation, delta, writer);
     checkSequence();
+    this.erased = ErasureMark.is(delta) ? ErasureMark.check(conversation, delta) : null;
     int head = (int) conversation.version();
     View view = conversation.writers.takeView(writer, (int) delta.baseVersion(), head);
     if (delta.ops().size() > 1) {
@@ -87,7 +89,7 @@ final class Draft {
     }
     if (Statement.admits(conversation, author)) {
       Statement.check(conversation, delta);
-      return Role.EDITOR;
+      return ErasureMark.is(delta) ? Role.OWNER : Role.EDITOR; // No lock stops an erasure.
     }
     if (conversation.version() == 0
         && !Names.isServer(author)
@@ -99,7 +101,8 @@ final class Draft {
   }
 
   private void checkSequence() throws Refusal {
-    if (delta.number() != writer.number + 1 || !delta.follows(writer.link)) {
+    if (delta.number() != writer.number + 1
+        || !(delta.follows(writer.link) || conversation.erased().covers(writer.version))) {
       throw new Refusal(
           Refusal.BAD_SEQUENCE,
           "Delta " + delta.number() + " does not follow its writer's delta " + writer.number + ".");
@@ -270,6 +273,9 @@ final class Draft {
     }
     if (Levels.isRaise(delta)) {
       conversation.level++;
+    }
+    if (erased != null) {
+      conversation.writers.erased = erased;
     }
     conversation.attributes = attributes;
     conversation.totals = totals;

@@ -181,7 +181,8 @@ public final class Entry {
   public ByteString hashAfter(ByteString previousHash) {
     Chained known = chained;
     if (known == null || !known.before.equals(previousHash)) {
-      known = new Chained(previousHash, Sha256.chain(previousHash, array));
+      ByteString hash = Sha256.chain(previousHash, array);
+      known = new Chained(previousHash, delta.isBlank() ? Blanks.standIn(hash) : hash);
       chained = known;
     }
     return known.after;

@@ -24,7 +24,7 @@ import java.util.zip.CRC32C;
  * and messages as untagged protobuf values, then a CRC-32C of all that.
  */
 final class SavedForm {
-  /** The rule level follows its number. */
+  /** The rule level and the erased messages follow its number. */
   private static final int FORMAT = 6;
 
   /** That of the first rule level, which release 0.5.0 must be able to read. */
@@ -48,6 +48,7 @@ final class SavedForm {
           } else {
             out.writeUInt32NoTag(FORMAT);
             out.writeUInt32NoTag(conversation.level);
+            conversation.erased().writeTo(out);
           }
           out.writeStringNoTag(conversation.id());
           out.writeUInt64NoTag(conversation.version());
@@ -117,12 +118,14 @@ final class SavedForm {
           checksum(saved.substring(0, end)) == saved.substring(end).newCodedInput().readFixed32(),
           "a saved conversation is damaged");
       int level = format == FORMAT ? in.readUInt32() : Levels.FIRST;
+      ErasedMessages erased = format == FORMAT ? ErasedMessages.readFrom(in) : ErasedMessages.NONE;
       Conversation conversation =
           new Conversation(
               in.readString(),
               new Conversation.Head(
                   in.readUInt32(), ByteString.copyFrom(in.readByteArray()), in.readUInt64()));
       conversation.level = level;
+      conversation.writers.erased = erased;
       conversation.attributes = new AttributeTable().read(in);
       readParticipants(in, conversation.participants);
       readAbsent(in, conversation.participants);

@@ -4,9 +4,9 @@ import java.util.Set;
 
 /**
  * The rules for a delta whose author is a server. It may set the standings of its own domain's
- * participants. The host may also raise the {@linkplain Levels level}, and state {@link
- * Standing#UNDELIVERED} or {@link Standing#OUTDATED} of a domain that has never written here. So no
- * host can depose an owner whose domain has taken part.
+ * participants. The host may also raise the {@linkplain Levels level}, {@linkplain ErasureMark
+ * erase} messages, and state {@link Standing#UNDELIVERED} or {@link Standing#OUTDATED} of a domain
+ * that has never written here. So no host can depose an owner whose domain has taken part.
  */
 final class Statement {
   private Statement() {}
@@ -25,6 +25,12 @@ final class Statement {
     if (isHost
         && conversation.level() < Levels.NEWEST
         && delta.ops().equals(Levels.raiseOps(conversation.level() + 1))) {
+      return;
+    }
+    if (isHost
+        && conversation.level() >= Levels.SECOND
+        && (ErasureMark.is(delta)
+            || (delta.ops().size() == 1 && ErasureMark.isSalt(delta.ops().getFirst())))) {
       return;
     }
     Set<String> written = conversation.authorDomains();

@@ -2,6 +2,7 @@ package org.lattice.document;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -67,22 +68,25 @@ final class Writers {
   }
 
   /** The writers at one version, for any thread. */
-  record Frozen(List<String> authors, WriterRows packed, Map<Integer, Recent> recent) {
+  record Frozen(
+      List<String> authors, WriterRows packed, Map<Integer, Recent> recent, ErasedMessages erased) {
     record Recent(WriterId id, Writer writer) {}
 
     int count() {
       return authors.size();
     }
 
-    /** In index order. */
+    /** In index order, and without the links of erased versions. */
     void forEach(Visitor visitor) throws IOException {
       for (int index = 0; index < count(); index++) {
         Recent newer = recent.get(index);
-        if (newer != null) {
-          visitor.visit(newer.id(), newer.writer());
-        } else {
-          visitor.visit(new WriterId(authors.get(index), packed.id(index)), packed.get(index));
+        Writer writer = newer != null ? newer.writer() : packed.get(index);
+        if (erased.covers(writer.version)) {
+          Arrays.fill(writer.link, (byte) 0);
         }
+        visitor.visit(
+            newer != null ? newer.id() : new WriterId(authors.get(index), packed.id(index)),
+            writer);
       }
     }
   }
@@ -107,6 +111,8 @@ final class Writers {
   private final Map<String, Author> byAddress = HashMap.newHashMap(2);
 
   private long authorBytes;
+
+  ErasedMessages erased = ErasedMessages.NONE;
 
   /** Least recently used first. */
   private final LinkedHashMap<Writer, View> keptViews = new LinkedHashMap<>();
@@ -182,7 +188,10 @@ final class Writers {
     Map<Integer, Frozen.Recent> copies = HashMap.newHashMap(recent.size());
     recent.forEach((id, writer) -> copies.put(writer.index, new Frozen.Recent(id, writer.copy())));
     return new Frozen(
-        new ArrayList<>(authors), packed == null ? new WriterRows() : packed.freeze(), copies);
+        new ArrayList<>(authors),
+        packed == null ? new WriterRows() : packed.freeze(),
+        copies,
+        erased);
   }
 
   private void pack() {
@@ -195,7 +204,10 @@ final class Writers {
 
   long weight() {
     long weight =
-        authorBytes + (long) WRITER_BYTES * recent.size() + (packed == null ? 0 : packed.weight());
+        erased.weight()
+            + authorBytes
+            + (long) WRITER_BYTES * recent.size()
+            + (packed == null ? 0 : packed.weight());
     if (!keptViews.isEmpty()) {
       for (View view : keptViews.values()) {
         weight += (long) REMEMBERED_BRANCH_BYTES * view.rememberedBranches();

@@ -3,6 +3,7 @@ package org.lattice.protocol;
 import com.google.protobuf.ByteString;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Refusal;
@@ -26,16 +27,14 @@ public final class Replay {
     long start = document.version();
     if (start < segment.after()
         || start > segment.end()
-        || !segment.hashAt(start).equals(document.hash())) {
+        || !document.continueFrom(segment.hashAt(start))) {
       throw new BadHistoryException("the history does not continue from version " + start);
     }
     for (Version version : segment.versionsAfter(start)) {
       Delta delta = version.entry().delta();
       long base = delta.baseVersion();
       if (base >= version.number()
-          || !delta
-              .baseHash()
-              .equals(base >= segment.after() ? segment.hashAt(base) : earlierHashes.apply(base))) {
+          || !(delta.isBlank() || isBased(delta, document, segment, earlierHashes))) {
         throw new BadHistoryException(
             "version " + version.number() + " was written against another history");
       }
@@ -47,5 +46,15 @@ public final class Replay {
                 .formatted(version.number(), refusal.code(), refusal.getMessage()));
       }
     }
+  }
+
+  /** Nobody need know the hash of an erased version, and so any is taken. */
+  private static boolean isBased(
+      Delta delta, Conversation document, Segment segment, LongFunction<ByteString> earlierHashes) {
+    long base = delta.baseVersion();
+    ByteString hash = base >= segment.after() ? segment.hashAt(base) : earlierHashes.apply(base);
+    return hash.equals(delta.baseHash())
+        || Blanks.isStandIn(hash)
+        || document.erased().covers(base);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Entry;
 import org.lattice.document.Levels;
 import org.lattice.trust.proto.TrustProto.Proof;
@@ -135,11 +136,11 @@ public final class Segment {
     for (Segment next : segments) {
       entries += next.size();
       bytes += next.entryBytes();
-      if (!parts.isEmpty() && isFull(entries, bytes)) {
+      if (!parts.isEmpty() && (isFull(entries, bytes) || next.isBlank())) {
         break;
       }
       parts.add(next);
-      if (next.endsAtRemoval()) {
+      if (next.isBlank() || next.endsAtRemoval()) {
         break;
       }
     }
@@ -211,6 +212,21 @@ public final class Segment {
     return version <= after() ? versions() : versions().subList(offset(version), size());
   }
 
+  /** Whether its entries are {@linkplain Blanks blank}. It then stands alone, as it was signed. */
+  public boolean isBlank() {
+    return Blanks.isStandIn(endHash());
+  }
+
+  /** Whether some entry lacks its author's signature, because of an erasure. */
+  public boolean isOnHostsWord() {
+    for (Version version : versions()) {
+      if (version.isOnHostsWord()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether its last entry raises the rule level. No other can. */
   public boolean endsAtRaise() {
     return !outline.messagesOnly() && Levels.isRaise(versions().getLast().entry().delta());
@@ -233,6 +249,7 @@ public final class Segment {
     return Stream.concat(
             Stream.ofNullable(head()),
             versions().stream().flatMap(version -> Stream.ofNullable(version.proof())))
+        .filter(proof -> !proof.equals(Version.LOST_PROOF))
         .map(Proof::getSigner)
         .collect(toImmutableSet());
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
@@ -116,12 +117,22 @@ public final class Signatures {
     }
     List<Claim> claims = new ArrayList<>(2);
     claims.add(new Claim(segment.conversation(), host, head, versions.getLast(), true));
+    boolean blank = segment.isBlank();
+    if (!blank && Blanks.isStandIn(segment.outline().afterHash())) {
+      throw new BadHistoryException("version " + segment.end() + " is chained to a stand-in");
+    }
     Map<WriterId, Delta> successors = new HashMap<>();
     for (Version version : versions.reversed()) {
       if (version.number() != segment.end() && version.endsSegment()) {
         throw new BadHistoryException("a segment runs past the removal at " + version.number());
       }
       Delta delta = version.entry().delta();
+      if (delta.isBlank() != blank) {
+        throw new BadHistoryException("a segment has both blank entries and others");
+      }
+      if (blank) {
+        continue;
+      }
       Delta successor = successors.put(delta.writer(), delta);
       if (successor != null) {
         if (!successor.previous().equals(delta.link())) {
@@ -131,7 +142,7 @@ public final class Signatures {
         continue;
       }
       String domain = Names.domainOf(delta.writer().author());
-      if (!domain.equals(host)) {
+      if (!domain.equals(host) && !version.hasLostProof()) {
         Proof proof = version.proof();
         if (proof == null) {
           throw new BadHistoryException(

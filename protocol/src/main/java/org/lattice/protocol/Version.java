@@ -2,6 +2,7 @@ package org.lattice.protocol;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Entry;
 import org.lattice.document.Levels;
 import org.lattice.document.Op;
@@ -15,6 +16,22 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * @param proof by the author's domain; through the writer's chain it covers earlier deltas too
  */
 public record Version(long number, Entry entry, ByteString hash, @Nullable Proof proof) {
+  /**
+   * In place of an author's signature that stood on a later entry of its block, and went when that
+   * was made {@linkplain Blanks blank}.
+   */
+  public static final Proof LOST_PROOF =
+      Proof.newBuilder().setSigner(ByteString.copyFrom(new byte[1])).build();
+
+  /** Whether nothing but the host's signature says that its author wrote it. */
+  public boolean isOnHostsWord() {
+    return entry.delta().isBlank() || hasLostProof();
+  }
+
+  boolean hasLostProof() {
+    return proof != null && proof.getSigner().size() == 1 && proof.equals(LOST_PROOF);
+  }
+
   public WriterId writer() {
     return entry.delta().writer();
   }

@@ -2,19 +2,29 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.Span;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.lead.PeerStatus;
+import org.lattice.domain.program.Change;
+import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.program.Reads;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
@@ -25,8 +35,8 @@ abstract class ErasureStory extends CallStory {
   static final String CAROL = "carol@c.test";
   static final String SECRET = "hunter2-Zq9!xW";
 
-  ErasureStory() {
-    super(C);
+  ErasureStory(String... otherDomains) {
+    super(ObjectArrays.concat(C, otherDomains));
     federation.enrol(CAROL);
     save(new Op.SetParticipant(CAROL, Role.OWNER));
     assertThat(answer(post(BOB, "the secret", SECRET))).isEqualTo("ok");
@@ -69,7 +79,7 @@ abstract class ErasureStory extends CallStory {
 
   /** As the host's operator sees them. */
   final Map<String, ErasureState> listed() {
-    return operate(A, records -> records.erasures("", 10)).stream()
+    return operate(A, records -> records.erasures("", 10, erasesMessages())).stream()
         .filter(item -> item.getConversation().equals(PAD))
         .findFirst()
         .map(item -> item.getReport().getDomainsMap())
@@ -77,7 +87,14 @@ abstract class ErasureStory extends CallStory {
   }
 
   final List<String> traces(String domain) {
-    return Traces.of(federation.domain(domain), PAD, SECRET);
+    return erasesMessages()
+        ? Traces.ofMessages(federation.domain(domain), PAD, SECRET)
+        : Traces.of(federation.domain(domain), PAD, SECRET);
+  }
+
+  /** Or else the whole conversation. */
+  boolean erasesMessages() {
+    return false;
   }
 
   /** Whether the domain's operator can still read the secret. */
@@ -91,6 +108,42 @@ abstract class ErasureStory extends CallStory {
   final String read(String address) {
     return answer(
         new Reads(nodeOf(address).domainOf(PAD), address).document(PAD, Conversation::version));
+  }
+
+  /** Every server is off meanwhile, and is then given proof of the time, as by a new key. */
+  final void pass(Duration time) {
+    federation.runFor(ofSeconds(3));
+    federation.domains().forEach(domain -> domain.nodes().forEach(SimulatedNode::kill));
+    federation.runFor(time.plusHours(2));
+
+    federation.domains().forEach(domain -> domain.nodes().forEach(SimulatedNode::restart));
+    federation.runFor(ofSeconds(10));
+    for (SimulatedDomain domain : federation.domains()) {
+      for (SimulatedNode node : domain.nodes()) {
+        requireNonNull(node.domain().services())
+            .ledger()
+            .keyClock()
+            .prove(node.process().wallMillis());
+      }
+    }
+    federation.runFor(ofMinutes(3));
+  }
+
+  final String upload(String address) {
+    Iterator<ByteString> pieces =
+        List.of(ByteString.copyFromUtf8(SECRET), ByteString.EMPTY).iterator();
+    String digest =
+        await(
+                new FileAccess(nodeOf(address).domain(), address, PAD)
+                    .add("keys.txt", 0, () -> completedFuture(pieces.next())))
+            .digest();
+    Span file = new Span("\uFFFC", Attributes.of("file", digest));
+    assertThat(
+            answer(
+                write(address, "file")
+                    .apply(PAD, new Change.Plain(Change.post(9, 0, List.of(file))))))
+        .isEqualTo("ok");
+    return digest;
   }
 
   final void assertSettled() {

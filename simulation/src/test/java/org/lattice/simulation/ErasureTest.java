@@ -4,7 +4,6 @@ import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.lattice.protocol.proto.ErasureProto.ErasureState.ERASED;
@@ -16,19 +15,15 @@ import static org.lattice.protocol.proto.ErasureProto.ErasureState.READY;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
-import org.lattice.document.Attributes;
 import org.lattice.document.Conversation;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
-import org.lattice.document.Span;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.erasure.Expiry;
@@ -354,7 +349,7 @@ final class ErasureTest extends ErasureStory {
     pass(ofDays(1));
 
     awaitErased();
-    List<ErasureList.Item> all = operate(A, records -> records.erasures("", 10));
+    List<ErasureList.Item> all = operate(A, records -> records.erasures("", 10, false));
     assertThat(all)
         .singleElement()
         .matches(item -> item.getReport().getErasure().getBy().equals(Erasures.RETENTION));
@@ -377,25 +372,6 @@ final class ErasureTest extends ErasureStory {
     awaitErased();
   }
 
-  /** Every server is off meanwhile, and is then given proof of the time, as by a new key. */
-  private void pass(Duration time) {
-    federation.runFor(ofSeconds(3));
-    federation.domains().forEach(domain -> domain.nodes().forEach(SimulatedNode::kill));
-    federation.runFor(time.plusHours(2));
-
-    federation.domains().forEach(domain -> domain.nodes().forEach(SimulatedNode::restart));
-    federation.runFor(ofSeconds(10));
-    for (SimulatedDomain domain : federation.domains()) {
-      for (SimulatedNode node : domain.nodes()) {
-        requireNonNull(node.domain().services())
-            .ledger()
-            .keyClock()
-            .prove(node.process().wallMillis());
-      }
-    }
-    federation.runFor(ofMinutes(3));
-  }
-
   private String succeed(String name) {
     federation.runFor(ofSeconds(2));
     SimulatedNode node = nodeOf(CAROL);
@@ -405,22 +381,5 @@ final class ErasureTest extends ErasureStory {
         new Successor(node.domain(), node.process(), caller, wish, SuccessorTest.AT_ONCE);
     assertThat(answer(successor.run())).isEqualTo("ok");
     return successor.id();
-  }
-
-  private String upload(String address) {
-    Iterator<ByteString> pieces =
-        List.of(ByteString.copyFromUtf8(SECRET), ByteString.EMPTY).iterator();
-    String digest =
-        await(
-                new FileAccess(nodeOf(address).domain(), address, PAD)
-                    .add("keys.txt", 0, () -> completedFuture(pieces.next())))
-            .digest();
-    Span file = new Span("\uFFFC", Attributes.of("file", digest));
-    assertThat(
-            answer(
-                write(address, "file")
-                    .apply(PAD, new Change.Plain(Change.post(9, 0, List.of(file))))))
-        .isEqualTo("ok");
-    return digest;
   }
 }

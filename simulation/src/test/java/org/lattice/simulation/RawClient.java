@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Delta;
+import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.gateway.ClientInput;
 import org.lattice.domain.gateway.ClientLink;
@@ -38,9 +39,16 @@ final class RawClient implements ClientLink {
   }
 
   RawClient(Federation federation, String address, SimulatedNode node, String token) {
+    this(federation, address, node, token, Levels.FIRST);
+  }
+
+  RawClient(Federation federation, String address, SimulatedNode node, String token, int level) {
     watch = federation.observer().client(address);
     connection = node.connect(this);
-    request(ClientMessage.newBuilder().setHello(Hello.newBuilder().setProtocol(1).setToken(token)));
+    request(
+        ClientMessage.newBuilder()
+            .setHello(
+                Hello.newBuilder().setProtocol(1).setToken(token).setLevel(Levels.toField(level))));
   }
 
   void request(ClientMessage.Builder message) {

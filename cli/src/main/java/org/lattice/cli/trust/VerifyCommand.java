@@ -1,6 +1,7 @@
 package org.lattice.cli.trust;
 
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -116,6 +117,11 @@ public final class VerifyCommand implements Callable<Integer> {
         .forEach(
             (domain, fingerprint) ->
                 out.printf("Vouched for   %s, by %s: root %s%n", domain, host, fingerprint));
+    for (Range<Long> span : audit.onHostsWord().asRanges()) {
+      out.printf(
+          "Host's word   versions %d to %d: an erasure has taken their authors' signatures%n",
+          span.lowerEndpoint() + 1, span.upperEndpoint());
+    }
     audit
         .misplaced()
         .forEach(

@@ -23,6 +23,7 @@ import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** What an operator has the domain keep and erase. A change is in every shard when it completes. */
 public record Records(DomainAccess domain) {
@@ -107,13 +108,35 @@ public record Records(DomainAccess domain) {
     return domain.call(services -> upgraded(services).erasures().ask(conversation, request));
   }
 
-  /** A page of the erased conversations, hosted or followed, in order of id. */
-  public CompletableFuture<List<ErasureList.Item>> erasures(String after, int limit) {
+  /**
+   * At its shard. Where another domain is the host, only an account's own messages can be chosen.
+   *
+   * @param erase false to learn what it would do
+   */
+  public CompletableFuture<ErasureReport> eraseMessages(
+      String conversation, MessageChoice choice, boolean erase) {
+    String own = domain.settings().domain();
+    if (!Names.isAddress(choice.getAuthor()) || !Names.isAt(choice.getAuthor(), own)) {
+      checkHosted(conversation);
+    }
+    checkArgument(Names.isConversation(conversation), "A conversation's id is host-domain/name.");
+    ErasureRequest request =
+        ErasureRequest.newBuilder()
+            .setBy(Names.isHostedBy(conversation, own) ? Erasures.OPERATOR : Names.serverOf(own))
+            .setErase(erase)
+            .setMessages(choice)
+            .build();
+    return domain.call(services -> upgraded(services).erasures().ask(conversation, request));
+  }
+
+  /** A page of the conversations that are erased, or have erased messages, in order of id. */
+  public CompletableFuture<List<ErasureList.Item>> erasures(
+      String after, int limit, boolean ofMessages) {
     return domain.call(
         services ->
             services.ledger().format() < Erasures.FIRST_FORMAT
                 ? completedFuture(List.of())
-                : services.erasures().list(after, limit));
+                : services.erasures().list(after, limit, ofMessages));
   }
 
   public CompletableFuture<Scrubs.Progress> scrubs() {

@@ -3,6 +3,7 @@ package org.lattice.domain.backup;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
+import org.lattice.domain.ledger.Checkpoints;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
@@ -67,9 +68,10 @@ final class Stubs {
     if (row.getErasure() == ErasureStage.DROPPED) {
       return;
     }
-    // A checkpoint names its history, and so can do no harm.
+    // A checkpoint names its history, but may have text that was erased later.
     if (key[0] == Changes.CHECKPOINT
-        || (Changes.isStub(row)
+        ? Checkpoints.versionOf(Keys.name(key, 1), key) >= row.getErasureMark()
+        : (Changes.isStub(row)
             && (key[0] != Changes.ROW || Changes.parse(value).getHash().equals(row.getHash())))) {
       store.write(new Store.Batch().put(key, value));
     }

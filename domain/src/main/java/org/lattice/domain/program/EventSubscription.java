@@ -53,7 +53,7 @@ public final class EventSubscription {
             follower,
             (services, document) -> {
               Reads.checkVersion(last.witness(), document);
-              Reads.checkReadable(services.ledger(), follower.address(), last.version(), document);
+              Reads.checkShown(services.ledger(), follower.address(), last.version(), document);
               return isLost(services.ledger(), document, last)
                   ? diverged()
                   : at(services, document, follower, last.version());
@@ -127,7 +127,7 @@ public final class EventSubscription {
 
   private static Open.Builder at(
       Services services, Conversation document, Follower follower, long version) {
-    Reads.checkReadable(services.ledger(), follower.address(), version, document);
+    Reads.checkShown(services.ledger(), follower.address(), version, document);
     return Open.newBuilder()
         .setVersion(version)
         .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));
@@ -142,8 +142,9 @@ public final class EventSubscription {
     if (last.hash().isEmpty()) {
       return last.version() >= ledger.cache().restores().firstAmbiguous(copy);
     }
-    return !last.equals(
-        EventId.of(
-            last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
+    return !document.erased().covers(last.witness())
+        && !last.equals(
+            EventId.of(
+                last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
   }
 }

@@ -17,8 +17,9 @@ import org.lattice.domain.proto.FilesProto.Inheritance;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
-/** What an owner may do about erasing a conversation. Its host judges who is one. */
+/** What a user may do about erasing a conversation or its messages. Its host judges who may. */
 public record OwnersErasure(DomainAccess domain, String address, String conversation) {
   /** How the domains stand, before an erasure or after it. */
   public CompletableFuture<ErasureReport> report() {
@@ -30,7 +31,15 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
     return ask(ErasureRequest.newBuilder().setErase(true));
   }
 
-  /** The same, but only if a successor of this domain's has all of its present text and files. */
+  /** With {@code erase} false, it says what that would do, or how the domains stand after it. */
+  public CompletableFuture<ErasureReport> messages(MessageChoice choice, boolean erase) {
+    return ask(ErasureRequest.newBuilder().setErase(erase).setMessages(choice));
+  }
+
+  /**
+   * As {@link #erase}, but only if a successor of this domain's has all of its present text and
+   * files.
+   */
   public CompletableFuture<ErasureReport> eraseFor(String successor) {
     checkArgument(
         Names.isConversation(successor) && Names.isHostedBy(successor, domain.settings().domain()),
@@ -95,19 +104,30 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
                     .thenCompose(took -> took ? completedFuture(true) : failedFuture(failure)));
   }
 
+  /** Of one that is refused as outdated or too large. */
+  public static String reasonOf(String conversation, ErasureReport report) {
+    return report.getReason().isEmpty()
+        ? "This needs a newer release of Lattice at " + Names.hostOf(conversation) + "."
+        : report.getReason();
+  }
+
   private ErasureReport unlessRefused(ErasureReport report) {
     return switch (report.getRefusal()) {
       case NONE -> report;
       case NOT_OWNER ->
-          throw new DeniedException(Refusal.FORBIDDEN, "Only an owner may erase a conversation.");
+          throw new DeniedException(
+              Refusal.FORBIDDEN,
+              report.getRequest().hasMessages()
+                  ? "Only an owner may erase that. Others may erase their own messages for a day, unless those are locked or someone else has edited them."
+                  : "Only an owner may erase a conversation.");
+      case NO_MESSAGE -> throw new DeniedException(Refusal.NO_MESSAGE, "There is no such message.");
+      case TOO_LARGE ->
+          throw new DeniedException(Refusal.TOO_LARGE, reasonOf(conversation, report));
       case CHANGED ->
           throw new DeniedException(
               DeniedException.CHANGED,
               "It has changed since its successor was made, so nothing is erased.");
-      case OUTDATED ->
-          throw new DeniedException(
-              Refusal.OUTDATED,
-              "This needs a newer release of Lattice at " + Names.hostOf(conversation) + ".");
+      case OUTDATED -> throw new DeniedException(Refusal.OUTDATED, reasonOf(conversation, report));
       case NOT_FOUND, UNRECOGNIZED -> throw DeniedException.notFound(conversation);
     };
   }

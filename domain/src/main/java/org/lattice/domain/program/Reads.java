@@ -220,10 +220,23 @@ public final class Reads {
   }
 
   private long checkReadable(long version, Conversation document) {
-    return checkReadable(ledger(), address, version, document);
+    return checkShown(ledger(), address, version, document);
   }
 
   /** As {@link #checkVersion}, for one that an admitted account asks for. */
+  static long checkShown(Ledger ledger, String address, long version, Conversation document) {
+    long head = checkReadable(ledger, address, version, document);
+    ConversationCopy copy = ledger.conversation(document.id());
+    if (version < copy.hiddenBefore()) {
+      throw new DeniedException(
+          DeniedException.HISTORY_HIDDEN,
+          "The history before version %d is closed while this server erases a message from it."
+              .formatted(copy.hiddenBefore()));
+    }
+    return head;
+  }
+
+  /** The same for the base of an edit, which shows no text. */
   static long checkReadable(Ledger ledger, String address, long version, Conversation document) {
     long head = checkVersion(version, document);
     ConversationCopy copy = ledger.conversation(document.id());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.OthersInserts;
@@ -115,7 +116,7 @@ final class UnsavedWriter {
       compare(copy, next);
     } else if (base < reached
         || base > copy.version()
-        || !ledger.histories().hashAt(copy, base).equals(next.baseHash())) {
+        || !Blanks.agree(ledger.histories().hashAt(copy, base), next.baseHash())) {
       isLost = true;
     } else if (inserts == null) {
       begin(copy, next);
@@ -183,7 +184,7 @@ final class UnsavedWriter {
       return false;
     }
     Segment segment = ledger.histories().after(copy, readVersion);
-    if (!segment.hashAt(readVersion).equals(readHash)) {
+    if (!Blanks.agree(segment.hashAt(readVersion), readHash)) {
       return false;
     }
     for (Version version : segment.versionsAfter(readVersion)) {

@@ -24,6 +24,7 @@ import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
+import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
@@ -35,6 +36,8 @@ import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Store;
+import org.lattice.protocol.proto.ErasureProto.Blanking;
+import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 
 /** Finds where old data differs from one shard of a restored backup in who has access. */
 final class WithdrawalSearch {
@@ -120,6 +123,29 @@ final class WithdrawalSearch {
               }
               return true;
             });
+    findErasedMessages(old.store(), own, found);
+  }
+
+  private void findErasedMessages(Store old, Predicate<String> own, Findings.Builder found) {
+    old.scan(
+        Keys.BLANKING.of(),
+        Keys.end(Keys.BLANKING.of()),
+        (key, row) -> {
+          String id = Keys.name(key, 1);
+          long mark = Stored.parse(BlankingRow.parser(), row).getMark();
+          byte[] known = requireNonNullElse(restored.get(key), Keys.NOTHING);
+          if (own.test(id) && mark != Stored.parse(BlankingRow.parser(), known).getMark()) {
+            byte[] plan = requireNonNullElse(old.get(Keys.BLANKING_PLAN.of(id)), Keys.NOTHING);
+            BlankingNotice.Builder notice = BlankingNotice.newBuilder().setMark(mark);
+            notice
+                .getBlankingBuilder()
+                .putAllMessages(Stored.parse(Blanking.parser(), plan).getMessagesMap());
+            found
+                .addWithdrawalsBuilder()
+                .setRecord(Stored.put(Keys.BLANKING_FOUND.of(id), notice.build().toByteString()));
+          }
+          return true;
+        });
   }
 
   /** They are the root's as far as the shard had copied them, but it has dated them by itself. */

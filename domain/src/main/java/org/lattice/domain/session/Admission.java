@@ -5,11 +5,14 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Crowd;
+import org.lattice.document.ErasedMessages;
 import org.lattice.document.Leap;
 import org.lattice.document.Levels;
 import org.lattice.document.Op;
@@ -279,7 +282,8 @@ final class Admission {
       viewer.close(Closed.Cause.REMOVED);
       return;
     }
-    if (!parts.ledger().histories().hashAt(copy, version).equals(viewer.open.getHash())) {
+    if (!document.erased().covers(version)
+        && !Blanks.agree(parts.ledger().histories().hashAt(copy, version), viewer.open.getHash())) {
       viewer.close(Closed.Cause.DIVERGED);
       return;
     }
@@ -346,7 +350,7 @@ final class Admission {
             ? -1
             : Iterables.indexOf(next, version -> removes(version, viewer));
     next = removal < 0 ? next : next.subList(0, removal + 1);
-    viewer.showMissed(next);
+    viewer.showMissed(viewer.position < copy.hiddenBefore() ? blank(next, document) : next);
     if (removal >= 0) {
       viewer.close(Closed.Cause.REMOVED);
       return false;
@@ -356,6 +360,24 @@ final class Admission {
     }
     view.showStatus(viewer);
     return viewer.state == State.RESUMING;
+  }
+
+  /** As they will be once this node has made them blank. */
+  private static List<Version> blank(List<Version> versions, Conversation document) {
+    ErasedMessages erased = document.erased();
+    List<Version> shown = new ArrayList<>(versions.size());
+    for (Version version : versions) {
+      long number = version.number();
+      shown.add(
+          erased.covers(number)
+              ? new Version(
+                  number,
+                  Blanks.of(version.entry(), id -> erased.covers(number, id)),
+                  Blanks.NO_HASH,
+                  null)
+              : version);
+    }
+    return shown;
   }
 
   /** One who was removed after being let in, and added again, may not see what lies between. */

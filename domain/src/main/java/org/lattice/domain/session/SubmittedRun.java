@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.LevelWish;
@@ -171,7 +172,7 @@ final class SubmittedRun {
     quotas.release(session, delta);
     stage(TO_SAVED).end(writer.id() + delta.number());
     searched = version.number();
-    if (!delta.bytes().equals(entered.bytes())) {
+    if (!Blanks.isOf(entered, delta)) {
       conflict(delta);
       return;
     }
@@ -312,7 +313,8 @@ final class SubmittedRun {
         ledger.cache().restores().any()
             && (!afterDeferral
                 || first.baseVersion() > copy.version()
-                || !ledger.histories().hashAt(copy, first.baseVersion()).equals(first.baseHash()));
+                || !Blanks.agree(
+                    ledger.histories().hashAt(copy, first.baseVersion()), first.baseHash()));
     if (lost && holdsAllOfHost()) {
       deny(
           first.number(),

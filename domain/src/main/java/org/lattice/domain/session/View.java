@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
@@ -171,7 +172,11 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   @Override
   public @Nullable Conversation document() {
     Conversation document = shown < 0 ? null : ledger.documents().of(copy);
-    return document != null && document.hash().equals(shownHash) ? document : null;
+    return document != null
+            && document.version() == shown
+            && Blanks.agree(document.hash(), shownHash)
+        ? document
+        : null;
   }
 
   @Override
@@ -331,7 +336,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     Status now = entitled ? status : parts.copies().hostStatus(copy).build();
     boolean known =
         viewer.status == null
-            ? now.getState() == Status.State.LIVE && now.getVouchedCount() == 0
+            ? now.getState() == Status.State.LIVE
+                && now.getVouchedCount() == 0
+                && now.getHostsWordThrough() == 0
             : now.equals(viewer.status);
     if (!known && entitled && isTooSoonForLive(viewer)) {
       owesLive = true;
@@ -458,7 +465,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       shownHash = document.hash();
     }
     ByteString held = ledger.histories().hashAt(copy, shown);
-    if (!held.equals(shownHash)) {
+    if (!Blanks.agree(held, shownHash)) {
       // What was shown here was cut with a bad block, and the host then sent another history.
       List.copyOf(viewers).forEach(viewer -> viewer.close(Closed.Cause.DIVERGED));
       shownHash = held;

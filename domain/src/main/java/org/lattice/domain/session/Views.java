@@ -109,7 +109,7 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void erased(ConversationCopy copy) {
-    tell(copy.id(), View::erased);
+    tell(copy.id(), copy.isErased() ? View::erased : View::showStatus);
   }
 
   @Override

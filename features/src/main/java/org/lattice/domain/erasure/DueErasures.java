@@ -10,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
@@ -20,7 +20,6 @@ import org.lattice.domain.ledger.ReadAhead;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.Nanos;
@@ -47,7 +46,7 @@ final class DueErasures implements Ledger.Listener {
 
   private final ErasureTerm term;
   private final Ledger ledger;
-  private final BiConsumer<String, ErasureRow> look;
+  private final Consumer<String> look;
   private final BackgroundWork background;
   private final Alarm turn;
   private final Alarm pass;
@@ -60,7 +59,7 @@ final class DueErasures implements Ledger.Listener {
   private int quietPasses;
   private boolean working;
 
-  DueErasures(ErasureTerm term, BiConsumer<String, ErasureRow> look) {
+  DueErasures(ErasureTerm term, Consumer<String> look) {
     this.term = term;
     this.ledger = term.ledger();
     this.look = look;
@@ -147,7 +146,7 @@ final class DueErasures implements Ledger.Listener {
   private boolean step(Queue<String> ids) {
     String id = ids.poll();
     if (id != null) {
-      look.accept(id, requireNonNull(term.erasures().of(id)));
+      look.accept(id);
       return true;
     }
     working = false;

@@ -1,16 +1,23 @@
 package org.lattice.domain.erasure;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
+import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Rounds;
+import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
+import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.schedule.ScopedLoop;
@@ -18,7 +25,11 @@ import org.lattice.protocol.proto.ErasureProto.Erasure;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 
 /** What a leader's work on erasures runs on. */
-record ErasureTerm(ScopedLoop loop, Ledger ledger, Rounds rounds, PeerChannels channels) {
+record ErasureTerm(
+    ScopedLoop loop, Ledger ledger, Rounds rounds, PeerChannels channels, Timekeeper time) {
+  /** A member that is under a hold may be away. It has this long to copy what it lacks. */
+  private static final long WAIT_MILLIS = TimeUnit.DAYS.toMillis(7);
+
   Erasures erasures() {
     return ledger.erasures();
   }
@@ -30,6 +41,35 @@ record ErasureTerm(ScopedLoop loop, Ledger ledger, Rounds rounds, PeerChannels c
 
   ErasureState state(String conversation, ErasureRow row) {
     return erasures().state(conversation, row, provenMillis());
+  }
+
+  ErasureState state(String conversation, BlankingRow row) {
+    return erasures().state(conversation, row, provenMillis());
+  }
+
+  /** After a restore, a hosted conversation's owners and the holds may not be the latest. */
+  boolean isUnsure(ConversationCopy copy) {
+    return ledger.isRecovering(copy)
+        || Restores.areWithdrawing(ledger)
+        || EndedRoles.areDue(ledger);
+  }
+
+  /** Whether a host waits for this member before it drops what is erased. */
+  boolean awaits(String member, ErasureState heard, long sinceMillis) {
+    return heard == ErasureState.PENDING
+        && provenMillis() < sinceMillis + WAIT_MILLIS
+        && ledger.federatesWith(member)
+        && !erasures().isOutdated(member);
+  }
+
+  /** The next few files of a conversation that this domain has yet to fetch. */
+  List<byte[]> dueFiles(String conversation, int most) {
+    List<byte[]> keys = new ArrayList<>();
+    byte[] prefix = Keys.FILE_DUE.of(conversation);
+    ledger
+        .store()
+        .scanSizes(prefix, Keys.end(prefix), (key, _) -> keys.add(key) && keys.size() < most);
+    return keys;
   }
 
   /** Whether a peer has named a conversation of this shard and that host. */

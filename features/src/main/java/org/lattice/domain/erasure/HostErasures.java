@@ -11,18 +11,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.lattice.document.Conversation;
+import org.lattice.document.ErasureMark;
 import org.lattice.document.Names;
 import org.lattice.document.Role;
-import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Need;
-import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
@@ -36,13 +34,13 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 
 /** A host's part: it decides an erasure, tells each member until that has answered, and reports. */
 final class HostErasures {
-  /** A member that is under a hold may be away. It has this long to copy what it lacks. */
-  private static final long WAIT_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   private static final long POLL_NANOS = SECOND;
 
   private final ErasureTerm term;
   private final Ledger ledger;
+  private final HostBlankings blankings;
+  private final MessageRequests messages;
 
   /** By conversation, while its members are being asked whether they would erase it. */
   private final Map<String, Poll> polls = new HashMap<>();
@@ -50,7 +48,9 @@ final class HostErasures {
   private record Poll(
       Map<String, ErasureState> domains, Set<String> asked, CompletableFuture<Void> over) {}
 
-  HostErasures(ErasureTerm term) {
+  HostErasures(ErasureTerm term, HostBlankings blankings, MessageRequests messages) {
+    this.blankings = blankings;
+    this.messages = messages;
     this.term = term;
     this.ledger = term.ledger();
   }
@@ -60,6 +60,10 @@ final class HostErasures {
     Consumer<ErasureReport.Builder> answer =
         report -> answers.accept(report.setRequest(request).build());
     ConversationCopy copy = ledger.conversation(conversation);
+    if (request.hasMessages()) {
+      messages.ask(copy, request, () -> states(copy), answer);
+      return;
+    }
     ErasureRow row = term.erasures().of(conversation);
     boolean operator = request.getBy().equals(Erasures.OPERATOR);
     if (row != null) {
@@ -70,7 +74,7 @@ final class HostErasures {
       return;
     }
     boolean loadable = ledger.documents().canLoad(copy);
-    if (isUnsure(copy) || (loadable ? !ledger.cache().hasRoomFor(copy) : !operator)) {
+    if (term.isUnsure(copy) || (loadable ? !ledger.cache().hasRoomFor(copy) : !operator)) {
       return;
     }
     // An operator can be rid of one that is too large to load. Its owners then see no report.
@@ -92,19 +96,16 @@ final class HostErasures {
               .setIfUnchanged(request.getVersion() != 0),
           () -> ask(conversation, request, answers));
     } else {
-      Poll poll = poll(copy);
       var _ =
-          poll.over()
-              .thenRun(
-                  () -> answer.accept(ErasureReport.newBuilder().putAllDomains(poll.domains())));
+          states(copy)
+              .thenAccept(all -> answer.accept(ErasureReport.newBuilder().putAllDomains(all)));
     }
   }
 
-  /** After a restore, its owners and the holds may not be the latest. */
-  private boolean isUnsure(ConversationCopy copy) {
-    return ledger.isRecovering(copy)
-        || Restores.areWithdrawing(ledger)
-        || EndedRoles.areDue(ledger);
+  /** Whether each member would erase. */
+  private CompletableFuture<Map<String, ErasureState>> states(ConversationCopy copy) {
+    Poll poll = poll(copy);
+    return poll.over().thenApply(_ -> poll.domains());
   }
 
   void receive(PeerChannel link, Packet packet) {
@@ -117,6 +118,7 @@ final class HostErasures {
         case RECEIPT -> receipt(link, id, word.getReceipt());
         case REQUEST -> request(link, id, word.getRequest());
         case MAY_KEEP -> polled(id, link.peer(), word.getMayKeep());
+        case BLANKING -> blankings.receipt(link, id, word.getBlanking());
         case KIND_NOT_SET -> {}
       }
     }
@@ -131,12 +133,9 @@ final class HostErasures {
       if (state == ErasureState.PENDING || state == ErasureState.ERASING) {
         notify(peer, conversation, row, state);
       }
-      awaitsSome |=
-          state == ErasureState.PENDING
-              && ledger.federatesWith(peer)
-              && !term.erasures().isOutdated(peer);
+      awaitsSome |= term.awaits(peer, state, row.getClosedMs());
     }
-    if (!awaitsSome || term.provenMillis() >= row.getClosedMs() + WAIT_MILLIS) {
+    if (!awaitsSome) {
       dropUnlessHeld(conversation, row);
     }
   }
@@ -199,8 +198,11 @@ final class HostErasures {
   }
 
   private void request(PeerChannel link, String conversation, ErasureRequest request) {
-    if (!Names.isAddress(request.getBy()) || !Names.isAt(request.getBy(), link.peer())) {
+    String by = request.getBy();
+    if (!(Names.isAddress(by) || Names.isServer(by)) || !Names.isAt(by, link.peer())) {
       link.blame("asked for an erasure in another domain's name");
+    } else if (request.getMessages().getIdsCount() > ErasureMark.MOST_MESSAGES) {
+      link.blame("asked to erase too many messages at once");
     } else if (link.grants(1)) {
       Consumer<ErasureReport> answers =
           report -> {
@@ -212,7 +214,7 @@ final class HostErasures {
       ledger
           .readAhead()
           .with(
-              Need.documentFor(conversation, request.getBy()),
+              Need.documentFor(conversation, by),
               term.loop().guard(link.whileConnected(() -> ask(conversation, request, answers))));
     }
   }

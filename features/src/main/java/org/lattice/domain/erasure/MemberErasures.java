@@ -33,6 +33,7 @@ final class MemberErasures {
 
   private final ErasureTerm term;
   private final Ledger ledger;
+  private final MemberBlankings blankings;
 
   /** Those who wait for a host's report. They ask again, so any may be forgotten. */
   private final Map<ErasureQuestion, List<Consumer<ErasureReport>>> waiting =
@@ -41,7 +42,8 @@ final class MemberErasures {
   /** The restored hosts whose erasures are being marked to be told again. */
   private final Set<String> reminded = new HashSet<>();
 
-  MemberErasures(ErasureTerm term) {
+  MemberErasures(ErasureTerm term, MemberBlankings blankings) {
+    this.blankings = blankings;
     this.term = term;
     this.ledger = term.ledger();
   }
@@ -70,6 +72,7 @@ final class MemberErasures {
         case NOTICE -> notice(link, id, word.getNotice());
         case REPORT -> report(link, id, word.getReport());
         case ASKS_IF_READY -> tell(link, id).setMayKeep(LegalHolds.any(ledger.store()));
+        case BLANKING -> blankings.notice(link, id, word.getBlanking());
         case KIND_NOT_SET -> {}
       }
     }
@@ -112,7 +115,11 @@ final class MemberErasures {
       }
       if (notice.getDropped() && lacksFiles(conversation)) {
         term.rounds()
-            .add(Stored.write(dueFiles(conversation).stream().map(Stored::delete).toList()));
+            .add(
+                Stored.write(
+                    term.dueFiles(conversation, RETOLD_PER_ROUND).stream()
+                        .map(Stored::delete)
+                        .toList()));
       }
       return;
     }
@@ -121,6 +128,13 @@ final class MemberErasures {
       // It is the evidence against this host, and goes only once the operator resumes it.
       if (notice.getHeard() != ErasureState.KEPT) {
         tell(link, conversation).getReceiptBuilder().setState(ErasureState.KEPT);
+      }
+    } else if (copy.isUntouched() && !term.erasures().hasRoomForUnheld(link.peer())) {
+      // Once the host has dropped it, none of it can come. After a restore, old data may have it.
+      if (notice.getDropped()
+          && notice.getHeard() != ErasureState.ERASED
+          && !ledger.cache().restores().any()) {
+        tell(link, conversation).getReceiptBuilder().setState(ErasureState.ERASED);
       }
     } else if (notice.getDropped() || !mustCatchUp(copy, notice.getReadable())) {
       term.close(
@@ -135,17 +149,7 @@ final class MemberErasures {
 
   /** The host keeps the files until it has heard that this domain keeps all. */
   private boolean lacksFiles(String conversation) {
-    return !dueFiles(conversation).isEmpty();
-  }
-
-  private List<byte[]> dueFiles(String conversation) {
-    List<byte[]> keys = new ArrayList<>();
-    byte[] prefix = Keys.FILE_DUE.of(conversation);
-    ledger
-        .store()
-        .scanSizes(
-            prefix, Keys.end(prefix), (key, _) -> keys.add(key) && keys.size() < RETOLD_PER_ROUND);
-    return keys;
+    return !term.dueFiles(conversation, 1).isEmpty();
   }
 
   private void report(PeerChannel link, String conversation, ErasureReport report) {
@@ -184,7 +188,7 @@ final class MemberErasures {
     return row.getHeardOrDefault(ledger.domain(), ErasureState.PENDING);
   }
 
-  private static MemberWord.Builder tell(PeerChannel link, String conversation) {
+  static MemberWord.Builder tell(PeerChannel link, String conversation) {
     return link.out().addMemberWordsBuilder().setConversation(conversation);
   }
 }

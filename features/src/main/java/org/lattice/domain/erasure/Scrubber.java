@@ -1,9 +1,14 @@
 package org.lattice.domain.erasure;
 
+import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.lattice.domain.ledger.BlankingSwap;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Purge;
 import org.lattice.domain.ledger.Stored;
@@ -89,7 +94,48 @@ final class Scrubber {
           cleaningNanos = loop.nanos() - startNanos;
           wake();
         };
-    purge(new Purge(ledger.store(), scrubs.getFinished()), () -> parts.scrubIndex().accept(ended));
+    Purge purge = new Purge(ledger.store(), scrubs.getFinished());
+    blankAfter("", () -> purge(purge, () -> parts.scrubIndex().accept(ended)));
+  }
+
+  /** Makes the histories blank that have erased messages, in order of id. */
+  private void blankAfter(String conversation, Runnable then) {
+    List<String> next = ledger.erasures().after(Keys.BLANKING_JOB, conversation, 1);
+    if (next.isEmpty()) {
+      then.run();
+    } else {
+      String id = next.getFirst();
+      read(
+          requireNonNull(BlankingSwap.of(ledger, id)),
+          whole -> blankAfter(whole ? id : conversation, then));
+    }
+  }
+
+  private void read(BlankingSwap swap, Consumer<Boolean> ended) {
+    AtomicBoolean more = new AtomicBoolean();
+    aside(
+        () -> more.set(swap.pass().step()),
+        () -> {
+          if (more.get()) {
+            read(swap, ended);
+          } else {
+            background.add(() -> swap(swap, ended));
+          }
+        });
+  }
+
+  /** {@code ended} is told false if the conversation must be begun again. */
+  private boolean swap(BlankingSwap swap, Consumer<Boolean> ended) {
+    if (!swap.isCurrent()) {
+      ended.accept(false);
+    } else if (swap.isHeldUp()) {
+      loop.schedule(LOOK_NANOS / 10, () -> background.add(() -> swap(swap, ended)));
+    } else if (swap.step()) {
+      return true;
+    } else {
+      ended.accept(true);
+    }
+    return false;
   }
 
   private void purge(Purge purge, Runnable then) {
@@ -104,6 +150,7 @@ final class Scrubber {
         () ->
             background.add(
                 () -> {
+                  purge.stripHashes(deletions);
                   ledger.store().write(deletions);
                   purge(purge, then);
                   return false;

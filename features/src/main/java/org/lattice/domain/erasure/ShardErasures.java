@@ -24,6 +24,7 @@ import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
+import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureList;
 import org.lattice.domain.proto.RecordsProto.ErasureQuestion;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
@@ -107,9 +108,23 @@ public final class ShardErasures implements Feature {
         : ledger.erasures().report(conversation, row, ledger.keyClock().provenMillis()).build();
   }
 
-  /** The next of all the domain's, in order of id. */
-  public CompletableFuture<List<ErasureList.Item>> list(String after, int limit) {
-    ErasuresAfter question = ErasuresAfter.newBuilder().setAfter(after).setLimit(limit).build();
+  /** Likewise. Null unless messages of it are erased. */
+  public @Nullable ErasureReport knownOfMessages(String conversation) {
+    BlankingRow row = ledger.erasures().ofMessages(conversation);
+    return row == null
+        ? null
+        : ledger.erasures().report(conversation, row, ledger.keyClock().provenMillis()).build();
+  }
+
+  /** The next of all the domain's that are erased, or have erased messages, in order of id. */
+  public CompletableFuture<List<ErasureList.Item>> list(
+      String after, int limit, boolean ofMessages) {
+    ErasuresAfter question =
+        ErasuresAfter.newBuilder()
+            .setAfter(after)
+            .setLimit(limit)
+            .setOfMessages(ofMessages)
+            .build();
     return (gathering.isAlone()
             ? listHere(question).thenApply(List::of)
             : gathering.askEach(gathering.shards(), LIST, _ -> question))
@@ -129,13 +144,20 @@ public final class ShardErasures implements Feature {
           int count = list.getItemsCount();
           String last =
               count == 0 ? question.getAfter() : list.getItems(count - 1).getConversation();
-          List<String> next = ledger.erasures().after(Keys.ERASURE, last, 1);
+          List<String> next =
+              ledger
+                  .erasures()
+                  .after(question.getOfMessages() ? Keys.BLANKING : Keys.ERASURE, last, 1);
           if (next.isEmpty() || count == question.getLimit()) {
             result.complete(list.build());
           } else {
             list.addItemsBuilder()
                 .setConversation(next.getFirst())
-                .setReport(requireNonNull(known(next.getFirst())));
+                .setReport(
+                    requireNonNull(
+                        question.getOfMessages()
+                            ? knownOfMessages(next.getFirst())
+                            : known(next.getFirst())));
           }
         });
   }
@@ -174,25 +196,41 @@ public final class ShardErasures implements Feature {
     private final ScopedLoop scope = new ScopedLoop(parts.loop());
     private final HostErasures host;
     private final MemberErasures member;
+    private final HostBlankings hostBlankings;
+    private final MemberBlankings memberBlankings;
     private final List<Ledger.Listener> listeners;
 
     Term(Leader leader) {
-      ErasureTerm shared = new ErasureTerm(scope, ledger, leader.rounds(), leader.channels());
+      ErasureTerm shared =
+          new ErasureTerm(scope, ledger, leader.rounds(), leader.channels(), leader.time());
+      Blankings blankings = new Blankings(shared, parts.environment().aside());
+      MessageRequests messages = new MessageRequests(shared);
       this.leader = leader;
-      this.host = new HostErasures(shared);
-      this.member = new MemberErasures(shared);
+      this.hostBlankings = new HostBlankings(shared, blankings);
+      this.memberBlankings = new MemberBlankings(shared, blankings, parts.environment().keyring());
+      this.host = new HostErasures(shared, hostBlankings, messages);
+      this.member = new MemberErasures(shared, memberBlankings);
       this.listeners =
           List.of(
-              new DueErasures(shared, this::look), new Expiry(shared, parts.environment().aside()));
+              new DueErasures(shared, this::look),
+              new FoundBlankings(shared, messages),
+              new Expiry(shared, parts.environment().aside()));
       listeners.forEach(ledger::listen);
       leader.passErasuresTo(onceUpgraded(host::receive), onceUpgraded(member::receive));
     }
 
-    private void look(String conversation, ErasureRow row) {
-      if (Names.isHostedBy(conversation, ledger.domain())) {
+    private void look(String conversation) {
+      boolean hosted = Names.isHostedBy(conversation, ledger.domain());
+      ErasureRow row = ledger.erasures().of(conversation);
+      BlankingRow messages = row == null ? ledger.erasures().ofMessages(conversation) : null;
+      if (row != null && hosted) {
         host.look(conversation, row);
-      } else {
+      } else if (row != null) {
         member.look(conversation, row);
+      } else if (messages != null && hosted) {
+        hostBlankings.look(conversation, messages);
+      } else if (messages != null) {
+        memberBlankings.look(conversation, messages);
       }
     }
 

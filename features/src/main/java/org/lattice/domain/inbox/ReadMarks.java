@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Keys;
@@ -49,7 +50,7 @@ public final class ReadMarks {
     ConversationCopy copy = ledger.conversation(document.id());
     return version <= copy.version()
         && (version < ledger.cache().restores().firstAmbiguous(copy)
-            || ledger.histories().hashAt(copy, version).equals(hash));
+            || Blanks.agree(ledger.histories().hashAt(copy, version), hash));
   }
 
   /** Whether the account is known to have read it all. It needs no copy in memory. */

@@ -2,6 +2,7 @@ package org.lattice.domain.inbox;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Refusal;
 import org.lattice.domain.ledger.Keys;
@@ -57,7 +58,7 @@ record StoredConversation(String id, ConversationRow row) {
         return null;
       }
     }
-    return document.weight() <= mostWeight && document.hash().equals(row.getHash())
+    return document.weight() <= mostWeight && Blanks.agree(document.hash(), row.getHash())
         ? document
         : null;
   }
@@ -66,7 +67,8 @@ record StoredConversation(String id, ConversationRow row) {
     List<StoredBlocks.Block> next = StoredBlocks.read(store, id, document.version());
     for (StoredBlocks.Block stored : next) {
       Segment block = stored.decode();
-      if (block.after() > document.version()) {
+      if (block.after() > document.version()
+          || !document.continueFrom(block.hashAt(document.version()))) {
         return false;
       }
       for (var version : block.versionsAfter(document.version())) {

@@ -19,7 +19,11 @@ final class Playback {
   private final Conversation document;
   private long startVersion;
 
-  Playback(Conversation document, long looseBytes) {
+  /** {@link org.lattice.domain.ledger.Histories#rewrites} when it began. */
+  final long rewrites;
+
+  Playback(Conversation document, long looseBytes, long rewrites) {
+    this.rewrites = rewrites;
     document.limitLooseBytes(looseBytes);
     this.document = document;
     this.startVersion = document.version();
@@ -64,7 +68,7 @@ final class Playback {
 
   /** The history was checked, so it can fail only by having been replaced since. */
   private void play(Segment segment, long through, long enoughWork) {
-    if (!segment.hashAt(document.version()).equals(document.hash())) {
+    if (!document.continueFrom(segment.hashAt(document.version()))) {
       throw HeldVersions.historyCut();
     }
     try {

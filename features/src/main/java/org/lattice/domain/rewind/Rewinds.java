@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.NoRoomException;
@@ -122,7 +123,7 @@ public final class Rewinds {
         .thenApply(
             playback -> {
               FrozenConversation frozen = playback.freeze();
-              if (!frozen.hash().equals(hash)) {
+              if (!Blanks.agree(frozen.hash(), hash)) {
                 throw HeldVersions.historyCut();
               }
               last = playback;
@@ -135,6 +136,7 @@ public final class Rewinds {
   private CompletableFuture<Playback> start(String conversation, long version, Aside aside) {
     if (last != null
         && last.conversation().equals(conversation)
+        && last.rewrites == ledger.histories().rewrites()
         && last.version() <= version
         && version - last.version() < NEARBY_VERSIONS) {
       return completedFuture(last);
@@ -147,11 +149,13 @@ public final class Rewinds {
       throw tooLarge(conversation);
     }
     checkRoom(copy, bytes, aside);
+    long rewrites = ledger.histories().rewrites();
     return aside.run(
         () ->
             new Playback(
                 saved.map(Conversation::load).orElse(Conversation.empty(conversation)),
-                budget.looseBytes()));
+                budget.looseBytes(),
+                rewrites));
   }
 
   private static UnavailableException tooLarge(String conversation) {
@@ -166,7 +170,8 @@ public final class Rewinds {
             later ->
                 cursor.has(ledger.conversation(playback.conversation()), playback.version(), later),
             result -> {
-              if (checkpoint.size() > 0) {
+              // It may have text that has been erased since.
+              if (checkpoint.size() > 0 && playback.rewrites == ledger.histories().rewrites()) {
                 ledger.store().write(checkpoint);
               }
               ConversationCopy copy = ledger.conversation(playback.conversation());

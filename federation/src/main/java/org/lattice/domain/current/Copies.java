@@ -103,7 +103,10 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
 
   /** As {@link #status(ConversationCopy)}, for a reader who has been brought only so far. */
   public Status status(ConversationCopy copy, long shown) {
-    Status.Builder status = hostStatus(copy).addAllVouched(ledger.vouchings().domains(copy));
+    Status.Builder status =
+        hostStatus(copy)
+            .addAllVouched(ledger.vouchings().domains(copy))
+            .setHostsWordThrough(copy.hostsWordThrough());
     Stop stop = copy.stop();
     if (stop != null) {
       return status.setState(Status.State.STOPPED).setReason(stop.getReason()).build();

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.lattice.document.Blanks;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
@@ -181,7 +182,7 @@ public class Appender {
     Segment last = unapplied.get(copy.id());
     long proposed = last == null ? copy.version() : last.end();
     return segment.end() > proposed
-        ? segment.hashAt(proposed).equals(last == null ? copy.hash() : last.endHash())
+        ? Blanks.agree(segment.hashAt(proposed), last == null ? copy.hash() : last.endHash())
         : agreesWithHeld(copy, segment);
   }
 
@@ -231,6 +232,10 @@ public class Appender {
                     Math.max(Levels.toRead(one.ops()), Levels.toRead(one.delta().ops())) > own)) {
       throw new BadHistoryException("version " + segment.end() + " is of a later rule level");
     }
+    if (own < Levels.NEWEST && segment.isOnHostsWord()) {
+      throw new BadHistoryException(
+          "messages of it are erased, and it goes on once this server's upgrade is finished");
+    }
   }
 
   private Outcome readUpToCut(ConversationCopy copy, ReceivedSegment received, Seam seam)
@@ -240,7 +245,7 @@ public class Appender {
       return Outcome.KNOWN;
     }
     long last = Math.min(segment.end(), copy.version());
-    if (!segment.hashAt(last).equals(term.ledger().histories().hashAt(copy, last))) {
+    if (!Blanks.agree(segment.hashAt(last), term.ledger().histories().hashAt(copy, last))) {
       throw new BadHistoryException("version " + last + " is of another history");
     }
     List<Signatures.Claim> unknown = screening.keys(copy, received, false);
@@ -283,6 +288,6 @@ public class Appender {
   private boolean agreesWithHeld(ConversationCopy copy, Segment segment) {
     return segment.end() > copy.version()
         || (segment.end() < copy.version() && !lookBacks.take(1, term.loop().nanos()))
-        || segment.endHash().equals(term.ledger().histories().hashAt(copy, segment.end()));
+        || Blanks.agree(segment.endHash(), term.ledger().histories().hashAt(copy, segment.end()));
   }
 }

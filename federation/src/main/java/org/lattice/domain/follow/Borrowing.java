@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -174,7 +175,7 @@ final class Borrowing {
       skip(); // Another lender may have been quicker, or the copy cut.
       return;
     }
-    if (!segment.hashAt(copy.version()).equals(copy.hash())) {
+    if (!Blanks.agree(segment.hashAt(copy.version()), copy.hash())) {
       throw new BadHistoryException("it holds another history up to version " + copy.version());
     }
     boolean isCovered = heads.covers(segment);

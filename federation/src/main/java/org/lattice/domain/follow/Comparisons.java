@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.lattice.document.Blanks;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
@@ -89,7 +90,7 @@ public final class Comparisons implements Ledger.Listener {
         && !copy.isBorrowed()
         && version > 0
         && version <= copy.version()
-        && !term.ledger().histories().hashAt(copy, version).equals(theirs.getHash())) {
+        && !Blanks.agree(term.ledger().histories().hashAt(copy, version), theirs.getHash())) {
       // A copy that its host has not confirmed may be a branch that a restore gave up. Its head
       // would stop those who have what the host has now.
       boolean answers = copy.stop() == null && confirmed.test(copy.id());

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Set;
+import org.lattice.document.Blanks;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 
@@ -57,6 +58,6 @@ public final class CoveredHeads {
   private boolean continues(Segment segment) {
     return segment.after() <= lastVersion
         && lastVersion < segment.end()
-        && segment.hashAt(lastVersion).equals(lastHash);
+        && Blanks.agree(segment.hashAt(lastVersion), lastHash);
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.lattice.document.Blanks;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.LeaderTerm;
@@ -44,7 +45,7 @@ final class Forks {
     return !head.getHash().isEmpty()
         && head.getVersion() > 0
         && head.getVersion() <= copy.version()
-        && !term.ledger().histories().hashAt(copy, head.getVersion()).equals(head.getHash());
+        && !Blanks.agree(term.ledger().histories().hashAt(copy, head.getVersion()), head.getHash());
   }
 
   /** Returns false if the host did not sign the head. {@code proven} may run later. */
@@ -88,7 +89,8 @@ final class Forks {
         return false;
       }
     }
-    if (!term.ledger().histories().hashAt(copy, conflict.version()).equals(conflict.hash())) {
+    if (!Blanks.agree(
+        term.ledger().histories().hashAt(copy, conflict.version()), conflict.hash())) {
       String reason =
           copy.host() + " signed two different histories, up to version " + conflict.version();
       Stop.Builder stop = Stop.newBuilder().setReason(reason).setFork(conflict.head());

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.lattice.document.Blanks;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.proto.LedgerProto.Inquiry;
@@ -113,10 +114,8 @@ final class Inquiries {
     return term.ledger().access().isBarred(copy, membership.getAddress())
         && invitedBy.getVersion() > 0
         && invitedBy.getVersion() <= copy.version()
-        && term.ledger()
-            .histories()
-            .hashAt(copy, invitedBy.getVersion())
-            .equals(invitedBy.getHash());
+        && Blanks.agree(
+            term.ledger().histories().hashAt(copy, invitedBy.getVersion()), invitedBy.getHash());
   }
 
   private void tell(Waiter waiter, Inquiry.Builder answer) {

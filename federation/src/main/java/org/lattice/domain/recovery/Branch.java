@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.domain.follow.CoveredHeads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Hallmarks;
@@ -67,14 +68,14 @@ final class Branch {
   boolean isWithin(ConversationCopy copy) {
     return parting == null
         && reached <= copy.version()
-        && (hash.isEmpty() || hash.equals(histories.hashAt(copy, reached)));
+        && (hash.isEmpty() || Blanks.agree(hash, histories.hashAt(copy, reached)));
   }
 
   /** The last version in common. -1 unless they part there, as our history is now. */
   long partsAfter(ConversationCopy copy) {
     return parting != null
             && parting.version() < copy.version()
-            && histories.hashAt(copy, parting.version()).equals(parting.hash())
+            && Blanks.agree(histories.hashAt(copy, parting.version()), parting.hash())
             && !histories.hashAt(copy, parting.version() + 1).equals(parting.nextHash())
         ? parting.version()
         : -1;
@@ -89,7 +90,7 @@ final class Branch {
   void read(ConversationCopy copy, Segment segment, boolean counts, long nowNanos)
       throws BadHistoryException {
     if (parting != null) {
-      if (!segment.hashAt(reached).equals(hash)) {
+      if (!Blanks.agree(segment.hashAt(reached), hash)) {
         throw discontinuous(segment);
       }
     } else if (reached <= copy.version()) {
@@ -126,7 +127,7 @@ final class Branch {
   }
 
   private boolean agrees(ConversationCopy copy, Segment segment, long version) {
-    return segment.hashAt(version).equals(histories.hashAt(copy, version));
+    return Blanks.agree(segment.hashAt(version), histories.hashAt(copy, version));
   }
 
   private static BadHistoryException discontinuous(Segment segment) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.lattice.document.Blanks;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.FetchParts;
 import org.lattice.domain.follow.Fetcher;
@@ -173,7 +174,7 @@ final class Witness implements Fetcher.Owner {
   private boolean holds(ConversationCopy copy, Head head) {
     return head.getVersion() <= 0
         || (head.getVersion() <= copy.version()
-            && head.getHash().equals(histories.hashAt(copy, head.getVersion())));
+            && Blanks.agree(head.getHash(), histories.hashAt(copy, head.getVersion())));
   }
 
   private void follow(Head head) {

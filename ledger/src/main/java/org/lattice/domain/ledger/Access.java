@@ -36,15 +36,21 @@ public final class Access {
    * that one. No earlier document or change may reach it, by any call.
    */
   public long readsFrom(ConversationCopy copy, String address) {
-    long joined = newcomers.joinedAt(copy, address);
-    return joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, address, joined)
-        ? 0
-        : joined;
+    return Math.max(followsFrom(copy, address), copy.hiddenBefore());
   }
 
-  /** Whether the version is no earlier than {@link #readsFrom}. It reads one row for most. */
+  private long followsFrom(ConversationCopy copy, String address) {
+    long joined = newcomers.joinedAt(copy, address);
+    boolean all =
+        joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, address, joined);
+    return all ? 0 : joined;
+  }
+
+  /**
+   * As {@link #readsFrom}, but for text that is still to be made blank. It reads one row for most.
+   */
   public boolean mayRead(ConversationCopy copy, String address, long version) {
-    return version >= newcomers.joinedAt(copy, address) || version >= readsFrom(copy, address);
+    return version >= newcomers.joinedAt(copy, address) || version >= followsFrom(copy, address);
   }
 
   /** Whether people may read what was deleted before they were added. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
@@ -63,7 +64,7 @@ final class Appending {
         || cut != null
         || disowned
         || whole.after() > copy.version
-        || !whole.hashAt(copy.version).equals(copy.hash())) {
+        || !Blanks.agree(whole.hashAt(copy.version), copy.hash())) {
       effects.announce(listener -> listener.misfit(copy));
       return;
     }
@@ -95,6 +96,10 @@ final class Appending {
         && !copy.hosted()
         && Conversation.mayHoldMisplacements(segment.end())) {
       copy.exactFromMillis = roundMillis;
+    }
+    if (append.getOnHostsWord() && !copy.hosted()) {
+      copy.hostsWordThrough = segment.end();
+      effects.announce(listener -> listener.erased(copy)); // Readers hear it before the versions.
     }
     effects.noteRecency(append.getRecency());
     effects.extend(segment, false);
@@ -174,6 +179,7 @@ final class Appending {
       copy.changedIndex = effects.index;
       if (effects.format >= Newcomers.FIRST_FORMAT) {
         ledger.newcomers().cut(copy);
+        new MessageErasing(effects).cut();
       }
       effects.announce(listener -> listener.cut(copy, locals));
     } else if (!mending.isEmpty()) {

@@ -42,6 +42,7 @@ public final class Appends {
             .setEntryBytes(outline.entryBytes())
             .setMessagesOnly(outline.messagesOnly())
             .setMentions(outline.mentions())
+            .setOnHostsWord(segment.isOnHostsWord())
             .setOthersOnly(!hasAuthorAt(ownDomain, segment))
             .build();
     return Command.newBuilder().setConversation(segment.conversation()).setAppend(append).build();

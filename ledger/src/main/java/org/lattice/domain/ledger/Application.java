@@ -66,6 +66,10 @@ final class Application {
         closeSegment();
         erasing().apply(command.getErasure());
       }
+      case BLANKING -> {
+        closeSegment();
+        new MessageErasing(effects).apply(command.getBlanking());
+      }
       case ROWS, SPLIT, KIND_NOT_SET ->
           throw new IllegalStateException("unknown command at " + effects.index);
     }

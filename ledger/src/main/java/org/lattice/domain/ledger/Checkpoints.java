@@ -41,7 +41,7 @@ public final class Checkpoints {
             Keys.end(prefix),
             (key, saved) -> {
               ByteString hash = ByteString.copyFrom(key, key.length - HASH_BYTES, HASH_BYTES);
-              long at = countDown(Keys.number(key, prefix.length));
+              long at = versionOf(copy.id(), key);
               if (ledger.histories().hashAt(copy, at).equals(hash)
                   && !Conversation.isOutdated(Stored.wrap(saved))) {
                 found.add(Stored.wrap(saved));
@@ -49,6 +49,11 @@ public final class Checkpoints {
               return found.isEmpty();
             });
     return found.stream().findFirst();
+  }
+
+  /** Of a row of that conversation. */
+  public static long versionOf(String conversation, byte[] key) {
+    return countDown(Keys.number(key, Keys.CHECKPOINT.of(conversation).length));
   }
 
   /** Newest first, since scans only go forward. */

@@ -313,7 +313,7 @@ public final class ConversationCache {
 
   /** Stores the copy's document at once, unless the store has it, and lets go of it. */
   void putAway(ConversationCopy copy) {
-    saver.keepNow(copy);
+    keepNow(copy);
     unload(copy);
   }
 
@@ -433,6 +433,17 @@ public final class ConversationCache {
     histories.replace(copy, cut, blocks, batch);
     weigh(copy);
     write(copy, batch);
+  }
+
+  /** Writes what this node has changed of a copy by itself, between log entries. */
+  void rewritten(ConversationCopy copy, Store.Batch batch) {
+    weigh(copy);
+    write(copy, batch);
+  }
+
+  /** Stores the copy's document at once, unless the store has it. */
+  void keepNow(ConversationCopy copy) {
+    saver.keepNow(copy);
   }
 
   private ConversationCopy load(String id) {

@@ -79,6 +79,10 @@ public final class ConversationCopy {
 
   ErasureStage erasure = ErasureStage.UNERASED;
 
+  long erasureMark;
+  boolean hidesErased;
+  long hostsWordThrough;
+
   // What the store has of it.
   int storedFormat = ROW_FORMAT;
   long storedIndex;
@@ -260,6 +264,21 @@ public final class ConversationCopy {
     return erasure == ErasureStage.DROPPED;
   }
 
+  /** The version that last erased messages, or 0. A domain that has left may not have it. */
+  public long erasureMark() {
+    return erasureMark;
+  }
+
+  /** The last version that came without its author's signature, and was never checked. Or 0. */
+  public long hostsWordThrough() {
+    return hostsWordThrough;
+  }
+
+  /** No user may read a version before this, since its erased text is still in the history. */
+  public long hiddenBefore() {
+    return hidesErased ? Math.min(erasureMark, version) : 0;
+  }
+
   /** Whether its last versions came from another follower, and the host has not confirmed them. */
   public boolean isBorrowed() {
     return beforeLoan != null;
@@ -346,6 +365,11 @@ public final class ConversationCopy {
     return ownChangeVersion;
   }
 
+  /** Whether no log entry has ever changed it, so that no disk has anything of it. */
+  public boolean isUntouched() {
+    return version == 0 && storedIndex == 0 && !dirty();
+  }
+
   boolean dirty() {
     return firstDirtyIndex != 0;
   }
@@ -382,6 +406,9 @@ public final class ConversationCopy {
     retreatIndex = row.getRetreatIndex();
     endsAtCut = row.getEndsAtCut();
     erasure = row.getErasure();
+    erasureMark = row.getErasureMark();
+    hidesErased = row.getHidesErased();
+    hostsWordThrough = row.getHostsWordThrough();
     beforeLoan = row.hasBeforeLoan() ? row.getBeforeLoan() : null;
     exactFromMillis = row.getExactFromMs();
     exactFromVersion = row.getExactFromVersion();
@@ -410,6 +437,9 @@ public final class ConversationCopy {
             .setRetreatIndex(retreatIndex)
             .setEndsAtCut(endsAtCut)
             .setErasure(erasure)
+            .setErasureMark(erasureMark)
+            .setHidesErased(hidesErased)
+            .setHostsWordThrough(hostsWordThrough)
             .setExactFromMs(exactFromMillis)
             .setExactFromVersion(exactFromVersion)
             .setMembers(members.bytes())

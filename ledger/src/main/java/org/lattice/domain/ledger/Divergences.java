@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import java.util.Collections;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.lattice.document.Blanks;
 import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.platform.Store;
 
@@ -42,7 +43,7 @@ public final class Divergences {
     }
     boolean same =
         copy.version >= head.getVersion()
-            && histories.hashAt(copy, head.getVersion()).equals(head.getHash())
+            && Blanks.agree(histories.hashAt(copy, head.getVersion()), head.getHash())
             && (copy.version == head.getVersion() || copy.changedIndex > head.getAppliedIndex());
     if (same ? conversations.remove(copy.id()) : conversations.add(copy.id())) {
       byte[] key = Keys.DIVERGED.of(copy.id());

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.lattice.document.Delta;
+import org.lattice.document.ErasureMark;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -98,6 +99,9 @@ final class Effects {
     for (Version version : segment.versions()) {
       if (format >= Newcomers.FIRST_FORMAT) {
         ledger.newcomers().noteChoice(copy.id(), version, orderedNow);
+      }
+      if (format >= Erasures.FIRST_FORMAT && ErasureMark.is(version.entry().delta())) {
+        new MessageErasing(this).open(version.number());
       }
       for (Op op : version.entry().ops()) {
         if (op instanceof Op.SetParticipant set && copy.isLocal(set.address())) {

@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.primitives.Longs;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.WriterId;
@@ -24,9 +25,17 @@ import org.lattice.protocol.proto.FederationProto;
 final class Erasing {
   /** What the leader would otherwise go on working at. */
   private static final List<Keys> ENDED_BY_CLOSING =
-      List.of(Keys.STOPPED, Keys.LACKING, Keys.SEAM, Keys.HOLE, Keys.LAST_ROLE);
+      List.of(
+          Keys.STOPPED,
+          Keys.LACKING,
+          Keys.SEAM,
+          Keys.HOLE,
+          Keys.LAST_ROLE,
+          Keys.BLANKING,
+          Keys.BLANKING_PLAN);
 
-  private static final List<Keys> ENDED_BY_DROPPING = List.of(Keys.FILE, Keys.FILE_DUE);
+  private static final List<Keys> ENDED_BY_DROPPING =
+      List.of(Keys.FILE, Keys.FILE_DUE, Keys.BLANKING_JOB);
 
   private final Effects effects;
   private final Ledger ledger;
@@ -84,6 +93,13 @@ final class Erasing {
         && Erasures.createdMillis(ledger, copy) != close.getErasure().getCreatedMs()) {
       return; // A restore had lost the erased one, and its id was used again.
     }
+    if (!copy.hosted() && copy.isUntouched()) {
+      if (!ledger.erasures().hasRoomForUnheld(copy.host())) {
+        return;
+      }
+      byte[] count = Longs.toByteArray(ledger.erasures().unheld(copy.host()) + 1);
+      ledger.store().write(new Store.Batch().put(Keys.UNHELD_ERASURES.of(copy.host()), count));
+    }
     ErasureRow.Builder row =
         ErasureRow.newBuilder()
             .setErasure(close.getErasure())
@@ -123,17 +139,16 @@ final class Erasing {
     copy.erasure = row.getStage();
     byte[] due = Keys.ERASURE_DUE.of(copy.id());
     batch.put(Keys.ERASURE.of(copy.id()), row.build().toByteArray());
-    ledger.store().write(isSettled(row) ? batch.delete(due) : batch.put(due, Keys.NOTHING));
+    boolean settled = copy.isDropped() && areFinal(copy, row.getHeardMap().values());
+    ledger.store().write(settled ? batch.delete(due) : batch.put(due, Keys.NOTHING));
     effects.announce(listener -> listener.erased(copy));
   }
 
   /** A host leaves it to a member that keeps the text to say when that ends. */
-  private boolean isSettled(ErasureRow.Builder row) {
-    return copy.isDropped()
-        && row.getHeardMap().values().stream()
-            .allMatch(
-                state ->
-                    state == ErasureState.ERASED || (state == ErasureState.KEPT && copy.hosted()));
+  static boolean areFinal(ConversationCopy copy, Collection<ErasureState> heard) {
+    return heard.stream()
+        .allMatch(
+            state -> state == ErasureState.ERASED || (state == ErasureState.KEPT && copy.hosted()));
   }
 
   private void refuse(FederationProto.Refusal refusal) {

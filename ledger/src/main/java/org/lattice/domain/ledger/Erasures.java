@@ -1,23 +1,29 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Levels;
 import org.lattice.document.Refusal;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.RecordsProto.BlankingRow;
+import org.lattice.domain.proto.RecordsProto.BlankingStep;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.proto.RecordsProto.ScrubRow;
 import org.lattice.platform.Store;
+import org.lattice.protocol.proto.ErasureProto.Blanking;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
+import org.lattice.protocol.proto.ErasureProto.MessageCounts;
 import org.lattice.protocol.proto.FederationProto;
 
 /**
@@ -29,6 +35,8 @@ public final class Erasures {
   // Who else than an owner may have decided one.
   public static final String OPERATOR = "operator";
   public static final String RETENTION = "retention";
+
+  private static final int MOST_UNHELD = 1000;
 
   private final String domain;
   private final Store store;
@@ -65,20 +73,62 @@ public final class Erasures {
     if (row.getStage() == ErasureStage.DROPPED) {
       return scrubs().getFinished() >= row.getScrub() ? ErasureState.ERASED : ErasureState.ERASING;
     }
-    return LegalHolds.cover(store, conversation, row, provenMillis)
+    return LegalHolds.cover(store, conversation, row.getClosedMs(), provenMillis)
         ? ErasureState.KEPT
         : ErasureState.PENDING;
   }
 
   /** How it stands, and at a host how each member does. */
   public ErasureReport.Builder report(String conversation, ErasureRow row, long provenMillis) {
-    ErasureReport.Builder report =
-        ErasureReport.newBuilder().setErasure(row.getErasure().toBuilder().clearSeal());
-    row.getHeardMap()
-        .forEach(
-            (member, state) ->
-                report.putDomains(member, isOutdated(member) ? ErasureState.UNSUPPORTED : state));
-    return report.putDomains(domain, state(conversation, row, provenMillis));
+    return report(row.getHeardMap(), state(conversation, row, provenMillis))
+        .setErasure(row.getErasure().toBuilder().clearSeal());
+  }
+
+  /** Null unless messages of it are erased, and it is not. */
+  public @Nullable BlankingRow ofMessages(String conversation) {
+    byte[] row = store.get(Keys.BLANKING.of(conversation));
+    return row == null ? null : Stored.parse(BlankingRow.parser(), row);
+  }
+
+  /** Of a hosted conversation whose row says that it is planned. */
+  public Blanking plan(String conversation) {
+    return Stored.parse(
+        Blanking.parser(), requireNonNull(store.get(Keys.BLANKING_PLAN.of(conversation))));
+  }
+
+  public ErasureState state(String conversation, BlankingRow row, long provenMillis) {
+    long markedMillis = row.getMarkedMs() == 0 ? provenMillis : row.getMarkedMs();
+    return switch (row.getStage()) {
+      case SCRUBBED -> ErasureState.ERASED;
+      case DROPPED -> ErasureState.ERASING;
+      case HIDDEN, UNRECOGNIZED ->
+          LegalHolds.cover(store, conversation, markedMillis, provenMillis)
+              ? ErasureState.KEPT
+              : ErasureState.PENDING;
+    };
+  }
+
+  public ErasureReport.Builder report(String conversation, BlankingRow row, long provenMillis) {
+    return report(row.getHeardMap(), state(conversation, row, provenMillis))
+        .setMessages(MessageCounts.newBuilder().setMark(row.getMark()));
+  }
+
+  private ErasureReport.Builder report(Map<String, ErasureState> heard, ErasureState own) {
+    ErasureReport.Builder report = ErasureReport.newBuilder();
+    heard.forEach(
+        (member, state) ->
+            report.putDomains(member, isOutdated(member) ? ErasureState.UNSUPPORTED : state));
+    return report.putDomains(domain, own);
+  }
+
+  /** Whether one more erasure of a conversation that it never had may cost this domain a row. */
+  public boolean hasRoomForUnheld(String host) {
+    return unheld(host) < MOST_UNHELD;
+  }
+
+  long unheld(String host) {
+    byte[] row = store.get(Keys.UNHELD_ERASURES.of(host));
+    return row == null ? 0 : Longs.fromByteArray(row);
   }
 
   /** Whether a peer is known to run a release that cannot erase. */
@@ -114,6 +164,10 @@ public final class Erasures {
     return copy.hosted() && delta.creates() && copy.isLocal(delta.writer().author())
         ? Refusals.refusal(copy, delta, Refusal.EXISTS, copy.id() + " exists already.")
         : Refusals.refusal(copy, delta, cause.code(), cause.getMessage());
+  }
+
+  public static Command command(String conversation, BlankingStep.Builder step) {
+    return Command.newBuilder().setConversation(conversation).setBlanking(step).build();
   }
 
   public static Command command(String conversation, ErasureStep.Builder step) {

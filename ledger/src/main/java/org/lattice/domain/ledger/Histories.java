@@ -181,6 +181,18 @@ public final class Histories {
     forgetBlocks();
   }
 
+  /** Replaces whole rows of stored history with blocks of the same versions. */
+  void rewrite(ConversationCopy copy, List<Segment> rewritten, Store.Batch batch) {
+    blocks.rewrite(copy, rewritten, batch);
+    copy.lastHashes.clear();
+    forgetBlocks();
+  }
+
+  /** Rises whenever stored history is dropped or replaced. */
+  public long rewrites() {
+    return blocks.rewrites();
+  }
+
   private void forgetBlocks() {
     recent.clear();
     hashes.clear();

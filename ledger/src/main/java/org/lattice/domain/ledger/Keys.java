@@ -154,6 +154,18 @@ public enum Keys {
   SCRUB_WANTED(0x9a, Owner.EACH),
   /** No parts: a random number, which changes whenever a hold is placed. */
   HOLDS_PLACED(0x9b, Owner.ACCOUNTS),
+  /** Conversation that has erased messages: BlankingRow. */
+  BLANKING(0x9c, Owner.CONVERSATION),
+  /** Such a conversation that is hosted: its Blanking. */
+  BLANKING_PLAN(0x9d, Owner.CONVERSATION),
+  /** Such a conversation, until a scrub has made it blank: BlankingJob. */
+  BLANKING_JOB(0x9e, Owner.CONVERSATION),
+  /**
+   * Conversation in which a restore found later erasures of messages in old data: BlankingNotice.
+   */
+  BLANKING_FOUND(0x9f, Owner.CONVERSATION),
+  /** Host: how many of its erasures are of conversations of which this domain had nothing. */
+  UNHELD_ERASURES(0xa0, Owner.HOME),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.HoldRow;
 import org.lattice.platform.Store;
 
@@ -55,11 +54,11 @@ public final class LegalHolds {
    * A hold on a person covers each conversation to which they were ever added. That takes a read
    * for each such hold, so it is judged in the background, and not as the log is applied.
    */
-  static boolean cover(Store store, String conversation, ErasureRow erased, long provenMillis) {
+  static boolean cover(Store store, String conversation, long erasedMillis, long provenMillis) {
     byte[] everything = store.get(Keys.LEGAL_HOLD.of(EVERYTHING));
     long days = everything == null ? -1 : Stored.parse(HoldRow.parser(), everything).getDays();
     return days == 0
-        || (days > 0 && provenMillis < erased.getClosedMs() + TimeUnit.DAYS.toMillis(days))
+        || (days > 0 && provenMillis < erasedMillis + TimeUnit.DAYS.toMillis(days))
         || store.get(Keys.LEGAL_HOLD.of(conversation)) != null
         || Stored.names(store, Keys.LEGAL_HOLD.of()).stream()
             .anyMatch(

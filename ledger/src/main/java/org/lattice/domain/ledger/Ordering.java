@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.ErasureMark;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
@@ -50,6 +51,10 @@ final class Ordering {
     Conversation document = ledger.documents().of(copy);
     if (delta.number() != document.lastNumber(delta.writer()) + 1) {
       return; // A repeat, or early: its sender tries again until the history shows it.
+    }
+    if (order.getErasesCount() > 0) {
+      erase(document, delta, order);
+      return;
     }
     Set<String> domainsBefore = document.domains();
     LevelWish wish = Raising.newWishIn(effects, document, delta);
@@ -94,11 +99,36 @@ final class Ordering {
     }
   }
 
+  /** The leader has judged who asked. Every member must be able to follow the mark. */
+  private void erase(Conversation document, Delta salt, Order order) {
+    List<Long> messages = order.getErasesList();
+    document.rebaseAsSecondRelease(false);
+    try {
+      if (messages.stream().anyMatch(id -> document.message(id) == null)) {
+        throw new Refusal(Refusal.NO_MESSAGE, "There is no such message.");
+      }
+      var _ = ErasureMark.after(document, messages, document.version() + 2);
+      if (document.level() < Levels.SECOND) {
+        Raising.check(ledger, document, salt, new LevelWish(Levels.SECOND, false));
+        raise(document, order);
+      }
+      addOwn(document, salt, order);
+      addOwn(document, ErasureMark.mark(document, ErasureMark.fitting(document, messages)), order);
+      effects.noteRecency(order.getRecency());
+    } catch (Refusal refusal) {
+      refuse(salt, refusal, order.getTimeMs());
+    }
+  }
+
+  private void addOwn(Conversation document, Delta delta, Order order) throws Refusal {
+    Entry entry = document.order(delta, order.getTimeMs(), order.getKeyTimeMs());
+    add(document, entry, null, document.domains());
+  }
+
   /** It is next to its wish, so no domain can be invited between the check and the raise. */
   private void raise(Conversation document, Order order) {
     try {
-      Entry entry = document.order(Levels.raise(document), order.getTimeMs(), order.getKeyTimeMs());
-      add(document, entry, null, document.domains());
+      addOwn(document, Levels.raise(document), order);
       Raising.review(effects, document.participants().keySet());
     } catch (Refusal _) {
       // The conversation is at a limit on versions or writers, and stays at its level.
@@ -138,7 +168,9 @@ final class Ordering {
 
   private void checkBase(Conversation document, Delta delta) throws Refusal {
     long base = delta.baseVersion();
-    if (copy.lastHashes.has(base, delta.baseHash())) {
+    // Some nodes may have made an erased version blank, and others not yet.
+    if (!delta.isBlank()
+        && (copy.lastHashes.has(base, delta.baseHash()) || document.erased().covers(base))) {
       return;
     }
     boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;

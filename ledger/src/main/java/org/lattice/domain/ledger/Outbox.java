@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -207,7 +208,7 @@ public final class Outbox {
       return List.of();
     }
     Delta first = run.first().delta;
-    if (!first.equals(entered)) {
+    if (!Blanks.isOf(entered, first)) {
       return refused(entered.writer(), first.number());
     }
     remove(entered.writer(), true, delta -> delta.number() == first.number());

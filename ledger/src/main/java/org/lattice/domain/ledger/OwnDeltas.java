@@ -23,14 +23,16 @@ final class OwnDeltas {
   /** Whether a delta continues what the history holds of its writer. */
   static boolean continues(Ledger ledger, ConversationCopy copy, Hold hold, Delta delta) {
     long number = hold.getSeenNumber();
+    // Some nodes may have lost these links to an erasure, and others not yet.
+    boolean linked = hold.getSeenVersion() >= copy.erasureMark;
     Delta last = null;
     for (Delta next : enteredAfter(ledger, copy, hold.getSeenVersion(), delta.writer())) {
-      if (next.number() != ++number || (last != null && !follows(next, last))) {
+      if (next.number() != ++number || (linked && last != null && !follows(next, last))) {
         return false;
       }
       last = next;
     }
-    return last == null ? delta.number() == number + 1 : follows(delta, last);
+    return last == null || !linked ? delta.number() == number + 1 : follows(delta, last);
   }
 
   /** Whether the writer has a delta in the outbox, or in the history after a version. */

@@ -1,20 +1,28 @@
 package org.lattice.domain.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.ErasedMessages;
+import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.platform.Store;
 
 /**
- * Finds the rows that dropped conversations have left in one node's store. Nothing reads them, and
- * each node has other blocks, so they are not deleted through the log. For any one thread at a
- * time.
+ * Finds the rows that dropped conversations and files have left in one node's store. Nothing reads
+ * them, and each node has other blocks, so they are not deleted through the log. For any one thread
+ * at a time.
  */
 public final class Purge {
   private static final int BYTES_PER_STEP = 1 << 20;
@@ -27,6 +35,12 @@ public final class Purge {
   /** The ranges of keys that are still to be read. */
   private final Deque<Range> ranges = new ArrayDeque<>();
 
+  /** By conversation, what is being made blank. */
+  private final Map<String, ErasedMessages> blanked = new HashMap<>();
+
+  /** The {@link HashedRows} of those, which the last step has found. */
+  private final List<byte[]> hashed = new ArrayList<>();
+
   private record Range(ByteString from, ByteString to) {}
 
   /** Leaves out the conversations that were dropped before a scrub which has finished. */
@@ -34,6 +48,7 @@ public final class Purge {
     this.store = store;
     this.scrubbed = finishedScrub;
     ranges.add(whole(Keys.ERASURE.of()));
+    ranges.add(whole(Keys.BLANKING_JOB.of()));
     tables(Owner.CONVERSATION_AFTER_NAME).forEach(table -> ranges.add(whole(table.of())));
   }
 
@@ -61,17 +76,43 @@ public final class Purge {
     }
   }
 
+  /** On the loop, after each step. The log may have written these rows since. */
+  public void stripHashes(Store.Batch batch) {
+    for (byte[] key : hashed) {
+      HashedRows.strip(store, key, requireNonNull(blanked.get(secondName(key))), batch);
+    }
+    hashed.clear();
+  }
+
+  private static String secondName(byte[] key) {
+    return Keys.name(key, Keys.afterName(key, 1));
+  }
+
+  private void addJob(String id, byte @Nullable [] row) {
+    BlankingJob job = Stored.parse(BlankingJob.parser(), requireNonNullElse(row, Keys.NOTHING));
+    blanked.put(id, BlankingPass.erasedBy(job.getBlanking()));
+    for (long upload : job.getUploadsList()) {
+      ranges.add(
+          new Range(
+              Stored.wrap(Keys.FILE_CHUNK.of(id, upload)),
+              Stored.wrap(Keys.FILE_CHUNK.of(id, upload, Long.MAX_VALUE))));
+    }
+  }
+
   private void visit(byte[] key, Store.Batch deletions) {
     String first = Keys.name(key, 1);
-    if (key[0] == Keys.ERASURE.of()[0]) {
+    if (key[0] == Keys.BLANKING_JOB.of()[0]) {
+      addJob(first, store.get(key));
+    } else if (key[0] == Keys.ERASURE.of()[0]) {
       ErasureRow row = Stored.parse(ErasureRow.parser(), requireNonNull(store.get(key)));
       if (row.getScrub() > scrubbed) {
         dropped.add(first);
         tables(Owner.CONVERSATION).forEach(table -> ranges.add(whole(table.of(first))));
       }
-    } else if (Keys.ownerOf(key[0]) == Owner.CONVERSATION
-        || dropped.contains(Keys.name(key, Keys.afterName(key, 1)))) {
+    } else if (Keys.ownerOf(key[0]) == Owner.CONVERSATION || dropped.contains(secondName(key))) {
       deletions.delete(key);
+    } else if (blanked.containsKey(secondName(key))) {
+      hashed.add(key);
     }
   }
 

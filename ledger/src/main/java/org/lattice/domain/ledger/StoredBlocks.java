@@ -94,7 +94,8 @@ public final class StoredBlocks {
     return row(store, conversation, version).stream().filter(one -> one.end() > version).toList();
   }
 
-  private static List<Block> row(Store store, String conversation, long version) {
+  /** The whole row with the entry after a version. */
+  static List<Block> row(Store store, String conversation, long version) {
     List<Block> blocks = new ArrayList<>(1);
     store.scan(
         Keys.BLOCK.of(conversation, version + 1),
@@ -159,6 +160,18 @@ public final class StoredBlocks {
         put(segment, batch);
       }
     }
+    forget(copy.id());
+  }
+
+  /** Puts consecutive blocks in place of the whole rows that have the same versions. */
+  void rewrite(ConversationCopy copy, List<Segment> blocks, Store.Batch batch) {
+    long after = blocks.getFirst().after();
+    store.scanSizes(
+        Keys.BLOCK.of(copy.id(), after + 1),
+        Keys.BLOCK.of(copy.id(), blocks.getLast().end() + 1),
+        (key, _) -> batch.delete(key).size() > 0);
+    blocks.forEach(block -> put(block, batch));
+    copy.packedVersion = Math.min(copy.packedVersion, after);
     forget(copy.id());
   }
 

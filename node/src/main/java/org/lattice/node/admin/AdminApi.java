@@ -84,6 +84,16 @@ public final class AdminApi {
         .add("PUT", "/admin/retention", records::setPeriod, "conversation", "everything", "days")
         .add("DELETE", "/admin/retention", records::removePeriod, "conversation", "everything")
         .add("GET", "/admin/erasures", records::erasures, "after", "limit")
+        .add("GET", "/admin/erasures/messages", records::messageErasures, "after", "limit")
+        .addAnywhere(
+            "POST",
+            "/admin/erasures/messages",
+            records::eraseMessages,
+            "conversation",
+            "messages",
+            "author",
+            "deleted",
+            "dry")
         .addAnywhere("POST", "/admin/erasures", records::erase, "conversation")
         .add("GET", "/admin/scrub", records::scrubs)
         .add("POST", "/admin/scrub", records::scrub)

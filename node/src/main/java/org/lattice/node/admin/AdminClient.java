@@ -3,6 +3,7 @@ package org.lattice.node.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -62,6 +63,7 @@ import org.lattice.node.admin.Admin.NewAccount;
 import org.lattice.node.admin.Admin.Range;
 import org.lattice.node.http.ErasureBody;
 import org.lattice.node.http.Json;
+import org.lattice.node.http.MessageErasureBody;
 import org.lattice.protocol.export.ExportPages;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -413,6 +415,28 @@ public final class AdminClient {
     return read(
         request("POST", "/admin/erasures?conversation=" + encode(conversation), PATIENT),
         ErasureBody.class);
+  }
+
+  /** Which of a conversation's messages to erase: by their ids, or by the other two. */
+  public record Messages(List<Long> ids, @Nullable String author, boolean deleted) {}
+
+  /** With {@code dry}, it only says what that would do. */
+  public MessageErasureBody erase(String conversation, Messages which, boolean dry)
+      throws IOException {
+    String path =
+        "/admin/erasures/messages?conversation="
+            + encode(conversation)
+            + query("messages", which.ids().isEmpty() ? null : Joiner.on(',').join(which.ids()))
+            + query("author", which.author())
+            + query("deleted", which.deleted() ? "1" : null)
+            + query("dry", dry ? "1" : null);
+    return read(request("POST", path, PATIENT), MessageErasureBody.class);
+  }
+
+  /** A page of the conversations that have erased messages, as with {@link #accounts}. */
+  public List<MessageErasureBody> messageErasures(String after) throws IOException {
+    String path = "/admin/erasures/messages?after=" + encode(after);
+    return List.of(read(request(path), MessageErasureBody[].class));
   }
 
   /** A page of the erased conversations, as with {@link #accounts}. */

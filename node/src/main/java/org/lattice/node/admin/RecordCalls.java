@@ -6,15 +6,21 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Booleans;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.lattice.document.Names;
+import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.admin.Records;
+import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.proto.RecordsProto.HoldRow;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.ErasureBody;
 import org.lattice.node.http.HttpException;
+import org.lattice.node.http.MessageErasureBody;
 import org.lattice.node.http.Request;
 import org.lattice.node.http.Response;
 import org.lattice.node.shards.ShardLoops;
+import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** The admin API's calls about holds, retention, erasures and scrubs. */
 final class RecordCalls {
@@ -73,14 +79,41 @@ final class RecordCalls {
   }
 
   CompletableFuture<Response> erasures(Request request) {
+    return erasures(request, false, ErasureBody::of);
+  }
+
+  CompletableFuture<Response> messageErasures(Request request) {
+    return erasures(request, true, MessageErasureBody::of);
+  }
+
+  CompletableFuture<Response> eraseMessages(Request request) {
+    String id = Spellings.conversation(request.query("conversation"));
+    MessageChoice choice = MessageErasureBody.choiceIn(request);
+    boolean erase = request.number("dry", 0, 1, 0) == 0;
+    request.requireAwaited();
+    return new ShardLoops(node.shards())
+        .holding(id, copy -> new Records(copy.domain()).eraseMessages(id, choice, erase))
+        .thenApply(
+            report ->
+                switch (report.getRefusal()) {
+                  case NONE -> Response.json(MessageErasureBody.of(id, report));
+                  case NO_MESSAGE -> throw HttpException.notFound(id + " has no such message.");
+                  case OUTDATED, TOO_LARGE ->
+                      throw new AccountConflictException(OwnersErasure.reasonOf(id, report));
+                  default -> throw HttpException.notFound("This server does not hold " + id + ".");
+                });
+  }
+
+  private CompletableFuture<Response> erasures(
+      Request request, boolean ofMessages, BiFunction<String, ErasureReport, ?> body) {
     int limit = (int) request.number("limit", 1, Admin.MAX_BATCH, Admin.MAX_BATCH / 4);
     return records(request)
-        .erasures(request.query("after", ""), limit)
+        .erasures(request.query("after", ""), limit, ofMessages)
         .thenApply(
             items ->
                 Response.json(
                     items.stream()
-                        .map(one -> ErasureBody.of(one.getConversation(), one.getReport()))
+                        .map(one -> body.apply(one.getConversation(), one.getReport()))
                         .toList()));
   }
 

@@ -12,9 +12,15 @@ import org.lattice.protocol.proto.ClientProto.Status;
  * What every read says about this server's copy of a conversation.
  *
  * @param target the version that the host is known to have, while the copy is behind
+ * @param hostsWordThrough the last version that an erasure has left with no signature but the
+ *     host's
  */
 record CopyStatus(
-    String state, @Nullable String reason, @Nullable Long target, @Nullable List<Vouched> vouched) {
+    String state,
+    @Nullable String reason,
+    @Nullable Long target,
+    @Nullable List<Vouched> vouched,
+    @Nullable Long hostsWordThrough) {
   /** A domain for whose root this server takes a host's word. */
   record Vouched(String domain, String by) {}
 
@@ -27,7 +33,8 @@ record CopyStatus(
         Bodies.name(status.getState()),
         status.getReason().isEmpty() ? null : status.getReason(),
         status.getTarget() == 0 ? null : status.getTarget(),
-        vouched.isEmpty() ? null : vouched);
+        vouched.isEmpty() ? null : vouched,
+        status.getHostsWordThrough() == 0 ? null : status.getHostsWordThrough());
   }
 
   /** For a reader of a transcript, if the copy is stopped or known to be behind. */

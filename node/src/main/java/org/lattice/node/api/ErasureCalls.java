@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import com.google.common.base.Strings;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.program.OwnersErasure;
@@ -7,13 +9,24 @@ import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.AuditLog;
 import org.lattice.node.http.ErasureBody;
 import org.lattice.node.http.HttpException;
+import org.lattice.node.http.MessageErasureBody;
 import org.lattice.node.http.Response;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 import tools.jackson.databind.JsonNode;
 
-/** The calls by which an owner erases a conversation, and sees which domains have done so. */
+/**
+ * The calls by which a user erases a conversation or messages, and sees which domains have done so.
+ */
 final class ErasureCalls {
   /** A script whose successor failed may send null for it, which must not erase everything. */
   private record Confirmation(@Nullable String confirm, @Nullable JsonNode successor) {}
+
+  /** A null for the author must not come to mean everyone's either. */
+  private record Choice(
+      @Nullable String confirm,
+      @Nullable List<Long> messages,
+      @Nullable JsonNode author,
+      @Nullable Boolean deleted) {}
 
   private ErasureCalls() {}
 
@@ -25,20 +38,54 @@ final class ErasureCalls {
 
   static CompletableFuture<Response> erase(Call call) {
     Confirmation body = call.request().json(Confirmation.class);
-    String confirmed = body.confirm();
+
     if (body.successor() != null && !body.successor().isString()) {
       throw HttpException.badRequest("A successor is a conversation's id.");
     }
     String successor = body.successor() == null ? null : body.successor().asString();
-    if (confirmed == null || !Spellings.conversation(confirmed).equals(call.conversation())) {
-      throw HttpException.badRequest(
-          "Erasing cannot be undone. Give the conversation's id as \"confirm\".");
-    }
+    confirm(call, body.confirm());
     call.audit(AuditLog.Event.ERASURE_ASKED).write();
     return (successor == null
             ? of(call).erase()
             : of(call).eraseFor(Spellings.conversation(successor)))
         .thenApply(report -> Bodies.json(ErasureBody.of(call.conversation(), report)));
+  }
+
+  static CompletableFuture<Response> readMessages(Call call) {
+    return messages(call, MessageErasureBody.choiceIn(call.request()), false);
+  }
+
+  static CompletableFuture<Response> eraseMessages(Call call) {
+    Choice body = call.request().json(Choice.class);
+    if (body.author() != null && !body.author().isString()) {
+      throw HttpException.badRequest("An author is an address, such as name@domain.");
+    }
+    MessageChoice choice =
+        MessageErasureBody.choice(
+            body.messages(),
+            body.author() == null ? null : body.author().asString(),
+            Boolean.TRUE.equals(body.deleted()));
+    confirm(call, body.confirm());
+    call.audit(AuditLog.Event.ERASURE_ASKED)
+        .with("messages", body.messages())
+        .with("author", Strings.emptyToNull(choice.getAuthor()))
+        .with("deleted", body.deleted())
+        .write();
+    return messages(call, choice, true);
+  }
+
+  private static CompletableFuture<Response> messages(
+      Call call, MessageChoice choice, boolean erase) {
+    return of(call)
+        .messages(choice, erase)
+        .thenApply(report -> Bodies.json(MessageErasureBody.of(call.conversation(), report)));
+  }
+
+  private static void confirm(Call call, @Nullable String confirmed) {
+    if (confirmed == null || !Spellings.conversation(confirmed).equals(call.conversation())) {
+      throw HttpException.badRequest(
+          "Erasing cannot be undone. Give the conversation's id as \"confirm\".");
+    }
   }
 
   private static OwnersErasure of(Call call) {

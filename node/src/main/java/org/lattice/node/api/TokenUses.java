@@ -19,6 +19,7 @@ final class TokenUses {
           "GET C/entry",
           "GET C/attention",
           "GET C/erasure",
+          "GET C/erasure/messages",
           "GET C/participants",
           "GET C/names",
           "GET C/files/{digest}" ->

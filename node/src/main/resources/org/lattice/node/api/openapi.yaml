@@ -780,6 +780,52 @@ paths:
               schema: { $ref: "#/components/schemas/Erasure" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/conversations/{host}/{name}/erasure/messages:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: readMessageErasure
+      summary: See which domains would erase some messages, or have erased them
+      parameters:
+        - { name: messages, in: query, schema: { type: string }, description: "Ids, with commas between them." }
+        - { name: author, in: query, schema: { $ref: "#/components/schemas/Address" } }
+        - { name: deleted, in: query, schema: { type: integer, enum: [0, 1] } }
+      responses:
+        "200":
+          description: As their host has it.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MessageErasure" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: eraseMessages
+      summary: Erase messages, with their earlier wordings and their files, at every member, for good
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [confirm]
+              description: Give `messages`, or one or both of `author` and `deleted`.
+              properties:
+                confirm: { $ref: "#/components/schemas/ConversationId" }
+                messages:
+                  type: array
+                  minItems: 1
+                  maxItems: 2000
+                  items: { $ref: "#/components/schemas/MessageId" }
+                author: { $ref: "#/components/schemas/Address" }
+                deleted: { type: boolean }
+      responses:
+        "200":
+          description: Their host has erased them, now or before.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/MessageErasure" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/conversations/{host}/{name}/attention:
     parameters:
       - $ref: "#/components/parameters/Host"
@@ -1222,6 +1268,16 @@ components:
           additionalProperties:
             type: string
             enum: [ready, may_keep, pending, kept, erasing, erased, unsupported]
+    MessageErasure:
+      type: object
+      required: [conversation, erased, erasable, forOwners, domains]
+      properties:
+        conversation: { $ref: "#/components/schemas/ConversationId" }
+        erased: { type: integer, description: How many of the chosen messages are erased. }
+        erasable: { type: integer, description: How many more you can erase. }
+        forOwners: { type: integer, description: How many only an owner can. }
+        version: { $ref: "#/components/schemas/Version" }
+        domains: { $ref: "#/components/schemas/Erasure/properties/domains" }
     Named:
       type: object
       required: [address]
@@ -1310,6 +1366,9 @@ components:
         state: { type: string, enum: [live, catching_up, host_unreachable, stopped] }
         reason: { type: string, description: Why it is stopped. }
         target: { type: integer, description: The version that the host is known to have. }
+        hostsWordThrough:
+          type: integer
+          description: An erasure has left versions up to this one with no signature but the host's.
         vouched:
           type: array
           description: The domains for whose roots this server takes the host's word.

@@ -85,13 +85,16 @@ abstract class ApiFixture {
                 .replace("{id}", first.substring(first.lastIndexOf('/') + 1))
                 .replace("{digest}", "0".repeat(64))
                 .replace("{address}", caller.address())
-            + (route.uploads() ? "?name=x" : "");
+            + (route.uploads() ? "?name=x" : "")
+            + (route.query().contains("author") ? "?author=" + caller.address() : "");
     String body =
         switch (route.method()) {
           case "POST" ->
               path.endsWith("/erasure")
                   ? "{'confirm':'" + conversation + "'}"
-                  : path.endsWith("/successor") ? "{}" : "{'text':'x'}";
+                  : path.endsWith("/erasure/messages")
+                      ? "{'confirm':'%s','author':'%s'}".formatted(conversation, caller.address())
+                      : path.endsWith("/successor") ? "{}" : "{'text':'x'}";
           case "PUT" -> path.endsWith("/read") ? "{'version':1}" : "{'role':'reader'}";
           case "PATCH" ->
               path.endsWith("/attention")

@@ -66,6 +66,10 @@ class OddValuesTest extends ApiFixture {
       GET|/v1/unread|Authorization|
       GET|C/erasure||
       POST|C/erasure||{'confirm':<'ID'>,'successor':<'a.test/none'>}
+      GET|C/erasure/messages?messages=<7>||
+      GET|C/erasure/messages?author=<x@a.test>&deleted=<1>||
+      POST|C/erasure/messages||{'confirm':<'ID'>,'author':<'x@a.test'>,'deleted':<true>}
+      POST|C/erasure/messages||{'confirm':'none','messages':[<7>]}
       GET|C/attention||
       GET|C/entry||
       PATCH|C/attention||{'muted':<true>,'archived':<false>}
@@ -107,6 +111,9 @@ class OddValuesTest extends ApiFixture {
       GET|/admin/content?conversation=<ID>||
       GET|/admin/export?conversation=<ID>||
       GET|/admin/heads?person=<x@a.test>||
+      GET|/admin/erasures/messages?after=<a>&limit=<5>||
+      POST|/admin/erasures/messages?conversation=<ID>&messages=<7>&dry=<1>||
+      POST|/admin/erasures/messages?conversation=ID&author=<x@a.test>&deleted=<1>||
       GET|/admin/record?conversation=<ID>&person=<x@a.test>&from=<2027-01-01>&to=<2127-01-01>||
       GET|/admin/file?conversation=<ID>&digest=<0>||
       POST|/admin/resume?conversation=<ID>||

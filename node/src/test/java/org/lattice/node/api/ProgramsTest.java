@@ -44,7 +44,7 @@ class ProgramsTest extends ApiFixture {
     Program brief = limited(alice, "'expiresMs':" + (System.currentTimeMillis() + 3_600_000));
 
     for (UserApi.Route route : UserApi.routes()) {
-      boolean erases = route.path().endsWith("/erasure") && !route.reads();
+      boolean erases = route.path().contains("/erasure") && !route.reads();
       boolean tokens = route.path().startsWith("/v1/tokens") || erases;
       boolean within =
           route.path().contains("{host}") && !route.path().endsWith("/successor") && !erases;

@@ -2,8 +2,11 @@ package org.lattice.protocol.export;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
 import org.lattice.protocol.BadHistoryException;
@@ -54,6 +58,7 @@ public final class ExportAudit {
   private final List<Segment> unsigned = new ArrayList<>();
 
   private final List<Long> misplaced = new ArrayList<>();
+  private final RangeSet<Long> onHostsWord = TreeRangeSet.create();
   private long read;
   private HostClock clock = HostClock.UNCORRECTED;
 
@@ -146,6 +151,11 @@ public final class ExportAudit {
     return misplaced;
   }
 
+  /** The versions that lack their authors' signatures, because messages were erased there. */
+  public RangeSet<Long> onHostsWord() {
+    return onHostsWord;
+  }
+
   private void checkFile(Page first, InputStream in) throws IOException, BadHistoryException {
     Page page = first;
     checkPage(page);
@@ -210,7 +220,9 @@ public final class ExportAudit {
       throw new BadHistoryException(span(segment) + " stand where " + (read + 1) + " should");
     }
     ByteString hash = unsigned.isEmpty() ? document.hash() : unsigned.getLast().endHash();
-    if (!segment.hashAt(read).equals(hash)) {
+    if (!(unsigned.isEmpty()
+        ? Blanks.agree(segment.hashAt(read), hash)
+        : segment.hashAt(read).equals(hash))) {
       throw new BadHistoryException(span(segment) + " continue another history");
     }
     // A node that writes a block while it exports may send the start of that block twice.
@@ -234,6 +246,10 @@ public final class ExportAudit {
       domains.add(claim.domain());
     }
     signatures.verify(segment);
+    if (segment.isOnHostsWord()) {
+      onHostsWord.add(Range.openClosed(segment.after(), segment.end()));
+    }
+    hashes.set(Math.toIntExact(segment.after()), segment.outline().afterHash());
     Replay.onto(
         document,
         segment,

@@ -65,7 +65,8 @@ public final class Checker implements Observer {
   /** Promise 2, for a client that has nothing unsaved. */
   public void compare(OpenConversation open) {
     require(
-        open.document().content().equals(history(open.id()).contentAt(open.version())),
+        history(open.id()).isEnded()
+            || history(open.id()).isContentAt(open.version(), open.document().content()),
         "%s: %s has another document at version %d",
         open.id(),
         open.writer().author(),
@@ -85,7 +86,7 @@ public final class Checker implements Observer {
           @Override
           public void appended(ConversationCopy copy, Segment segment) {
             trace.add(() -> node + " has " + copy.id() + " to " + segment.end());
-            if (!isLeftBehind(node, ledger)) {
+            if (!isLeftBehind(node, ledger) && !history(copy.id()).isEnded()) {
               History history = history(copy.id());
               segment.versions().forEach(version -> history.applied(ledger.domain(), version));
             }
@@ -94,15 +95,24 @@ public final class Checker implements Observer {
           @Override
           public void refused(ConversationCopy copy, FederationProto.Refusal refusal) {
             trace.add(() -> node + " refuses " + Trace.describe(refusal));
-            if (!isLeftBehind(node, ledger)) {
+            if (!isLeftBehind(node, ledger) && !history(copy.id()).isEnded()) {
               judge(ledger, copy, refusal);
+            }
+          }
+
+          @Override
+          public void erased(ConversationCopy copy) {
+            if (copy.isErased()) {
+              history(copy.id()).end();
             }
           }
 
           @Override
           public void stopChanged(ConversationCopy copy) {
             var stop = copy.stop();
-            if (stop != null && !isLeftAtRaise(ledger.domain(), copy.id(), stop)) {
+            if (stop != null
+                && !history(copy.id()).isEnded()
+                && !isLeftAtRaise(ledger.domain(), copy.id(), stop)) {
               throw new BrokenPromise(node + " stopped " + copy.id() + ": " + stop.getReason());
             }
           }
@@ -132,7 +142,11 @@ public final class Checker implements Observer {
 
   /** The one stop between honest domains. Convergence shows that it ends with the upgrade. */
   private boolean isLeftAtRaise(String domain, String id, Stop stop) {
-    return levels.wasEverOld(domain) && history(id).isRaise(stop.getCut().getBadVersion());
+    return levels.wasEverOld(domain)
+        && (history(id).isRaise(stop.getCut().getBadVersion())
+            // Nor can it follow a blank history.
+            || (history(id).erased().mark() > 0
+                && stop.getReason().contains("upgrade is finished")));
   }
 
   /** It may commit the end of its log. A client that was shown any of that breaks a promise. */
@@ -163,7 +177,7 @@ public final class Checker implements Observer {
     return trace;
   }
 
-  int restores(String domain) {
+  public int restores(String domain) {
     return restores.getOrDefault(domain, 0);
   }
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import org.lattice.client.ClientListener;
 import org.lattice.document.Entry;
 import org.lattice.document.Names;
-import org.lattice.document.Ops;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Version;
@@ -89,6 +88,9 @@ final class ClientWatch implements ClientListener {
   @Override
   public void received(ServerMessage message) {
     checker.saw(address, message);
+    if (isOfEnded(message)) {
+      return;
+    }
     switch (message.getKindCase()) {
       case SNAPSHOT -> snapshot(message.getSnapshot());
       case RESUMED -> {
@@ -103,6 +105,21 @@ final class ClientWatch implements ClientListener {
       case CLOSED -> closed(message.getClosed());
       default -> {}
     }
+  }
+
+  private boolean isOfEnded(ServerMessage message) {
+    String id =
+        switch (message.getKindCase()) {
+          case SNAPSHOT -> message.getSnapshot().getConversation();
+          case UPDATE -> message.getUpdate().getConversation();
+          case LEAP -> message.getLeap().getConversation();
+          case HELD -> message.getHeld().getConversation();
+          case SAVED -> message.getSaved().getConversation();
+          case REFUSED -> message.getRefused().getConversation();
+          case CLOSED -> message.getClosed().getConversation();
+          default -> "";
+        };
+    return !id.isEmpty() && checker.history(id).isEnded();
   }
 
   @Override
@@ -139,7 +156,7 @@ final class ClientWatch implements ClientListener {
   private void document(History history, long version, ByteString hash, ByteString content) {
     content(history, version, hash);
     require(
-        history.contentAt(version).equals(content),
+        history.isContentAt(version, content),
         "%s: %s got another document at version %d",
         history.id(),
         address,
@@ -162,7 +179,7 @@ final class ClientWatch implements ClientListener {
       require(
           entry.delta().writer().equals(new WriterId(change.getAuthor(), change.getWriter()))
               && entry.delta().number() == change.getNumber()
-              && entry.ops().stream().map(Ops::encode).toList().equals(change.getOpsList()),
+              && history.areOpsAt(version, change.getOpsList()),
           "%s: %s got another change as version %d",
           history.id(),
           address,
@@ -172,7 +189,7 @@ final class ClientWatch implements ClientListener {
 
   private void content(History history, long version, ByteString hash) {
     require(
-        history.hashAt(version).equals(hash),
+        history.isHashAt(version, hash),
         "%s: %s got another version %d",
         history.id(),
         address,

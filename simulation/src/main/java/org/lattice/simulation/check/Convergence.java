@@ -75,12 +75,12 @@ public final class Convergence {
   public void compareDocuments() {
     for (SimulatedDomain domain : federation.domains()) {
       for (History history : checker.histories()) {
-        ByteString content = history.contentAt(history.readable(domain.name()));
+        long version = history.readable(domain.name());
         long key = ShardKey.of(history.id(), domain.name());
         for (int holder : domain.leader().shards().map().holding(key).nodes()) {
           SimulatedNode node = domain.nodes().get(holder);
           require(
-              content.equals(read(node, history.id())),
+              history.isContentAt(version, read(node, history.id())),
               "%s: %s has another document",
               history.id(),
               node);

@@ -76,7 +76,10 @@ public final class FileCheck {
         boolean has = bytes.isPresent();
         require(!has || bytes.get().equals(file.bytes()), "%s has other bytes", where);
         require(
-            has || !mustKeep(domain, file) || isKeptFrom(reader.get(), domain, seat, file),
+            has
+                || !mustKeep(domain, file)
+                || history.isErased(file.digest())
+                || isKeptFrom(reader.get(), domain, seat, file),
             "%s is lost",
             where);
         found.put(domain.name() + "/" + seat, has);

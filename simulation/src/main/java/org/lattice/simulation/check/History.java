@@ -2,6 +2,7 @@ package org.lattice.simulation.check;
 
 import static org.lattice.simulation.check.BrokenPromise.require;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -15,16 +16,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.lattice.document.Attachment;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Entry;
+import org.lattice.document.ErasedMessages;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Ops;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.WriterId;
+import org.lattice.document.proto.DocumentProto;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.protocol.Version;
 
 /**
@@ -64,6 +72,8 @@ public final class History {
   // By domain.
   private final Map<String, Long> stored = new HashMap<>();
   private final Map<String, Long> shown = new HashMap<>();
+
+  private boolean ended;
 
   /**
    * A node reports a refusal before the versions of the same log entry, and may fail in between.
@@ -123,6 +133,68 @@ public final class History {
     return version == 0 ? Conversation.firstHash(id) : at(version).hash();
   }
 
+  /** Whether it is the version's hash, or stands in for one that is erased. */
+  public boolean isHashAt(long version, ByteString hash) {
+    return hashAt(version).equals(hash) || (Blanks.isStandIn(hash) && erased().covers(version));
+  }
+
+  public ErasedMessages erased() {
+    return document.erased();
+  }
+
+  /** Whether its host has erased all of it. Nothing is promised of it from then on. */
+  public boolean isEnded() {
+    return ended;
+  }
+
+  void end() {
+    ended = true;
+    promisedThrough.clear();
+  }
+
+  /** Whether it is the version's content, but for the text of messages that were erased later. */
+  boolean isContentAt(long version, ByteString content) {
+    ByteString original = contentAt(version);
+    return original.equals(content)
+        || (erased().covers(version)
+            && withoutErased(version, original).equals(withoutErased(version, content)));
+  }
+
+  private DocumentProto.Content withoutErased(long version, ByteString content) {
+    var rest = Stored.parse(DocumentProto.Content.parser(), content.toByteArray()).toBuilder();
+    rest.getMessagesBuilderList().stream()
+        .filter(message -> erased().covers(version, message.getId()))
+        .forEach(DocumentProto.Message.Builder::clearRuns);
+    return rest.build();
+  }
+
+  /** Whether they are the version's operations, of which only erased ones may be blank. */
+  boolean areOpsAt(long version, List<DocumentProto.Op> ops) {
+    Entry entry = at(version).entry();
+    Entry blank =
+        erased().covers(version) ? Blanks.of(entry, id -> erased().covers(version, id)) : entry;
+    return ops.size() == entry.ops().size()
+        && IntStream.range(0, ops.size())
+            .allMatch(
+                i ->
+                    ops.get(i).equals(Ops.encode(entry.ops().get(i)))
+                        || ops.get(i).equals(Ops.encode(blank.ops().get(i))));
+  }
+
+  /** Whether some erased text names the file, and no other does. */
+  boolean isErased(String digest) {
+    Set<Boolean> namings = new HashSet<>();
+    for (Version version : versions) {
+      for (Op op : version.entry().ops()) {
+        if (op instanceof Op.Edit edit
+            && Attachment.namedBy(List.of(op)).anyMatch(file -> file.digest().equals(digest))) {
+          namings.add(erased().covers(version.number(), edit.message()));
+        }
+      }
+    }
+    return namings.equals(Set.of(true));
+  }
+
   public ByteString contentAt(long version) {
     if (version == head()) {
       return document.content();
@@ -151,7 +223,7 @@ public final class History {
     return false;
   }
 
-  Conversation document() {
+  public Conversation document() {
     return document;
   }
 
@@ -173,7 +245,13 @@ public final class History {
       extend(version);
     }
     require(
-        hashAt(number).equals(version.hash()), "%s: %s has another version %d", id, domain, number);
+        isHashAt(number, version.hash())
+            && (!version.entry().delta().isBlank()
+                || areOpsAt(number, Lists.transform(version.entry().ops(), Ops::encode))),
+        "%s: %s has another version %d",
+        id,
+        domain,
+        number);
     require(
         number <= readable(domain), "%s: %s got version %d after its removal", id, domain, number);
     stored.merge(domain, number, Math::max);
@@ -209,6 +287,9 @@ public final class History {
   }
 
   boolean wantsKnownLevel(WriterId writer, long number) {
+    if (Names.isServer(writer.author())) {
+      return true; // Its erasure needs the second.
+    }
     LevelWish wish = LevelWish.in(sent(writer, number));
     return wish != null && wish.level() <= Levels.NEWEST;
   }
@@ -291,7 +372,7 @@ public final class History {
   private void extend(Version version) {
     Delta delta = version.entry().delta();
     if (Names.isServer(delta.writer().author())) {
-      submitted(delta); // No client sends it, and the document lets it change no content.
+      submitted(delta); // No client sends it, and the document lets it do little.
     }
     require(
         sent(delta.writer(), delta.number()).bytes().equals(delta.bytes()),
@@ -331,7 +412,8 @@ public final class History {
     removedAt.putIfAbsent(delta.writer().author(), head());
     removedAt.replaceAll((reader, at) -> at == PRESENT && !present.contains(reader) ? head() : at);
     for (String reader : present) {
-      if (!Objects.equals(removedAt.put(reader, PRESENT), PRESENT)) {
+      if (!Objects.equals(removedAt.put(reader, PRESENT), PRESENT)
+          || (Names.isAddress(reader) && delta.ops().contains(new Op.RemoveParticipant(reader)))) {
         addedAt.put(reader, head());
       }
     }
@@ -346,7 +428,7 @@ public final class History {
   }
 
   private boolean hasBase(Delta delta) {
-    return delta.baseVersion() <= head() && hashAt(delta.baseVersion()).equals(delta.baseHash());
+    return delta.baseVersion() <= head() && isHashAt(delta.baseVersion(), delta.baseHash());
   }
 
   private void justifyRefusals() {

@@ -53,7 +53,7 @@ public final class StoredHistories {
       for (StoredBlocks.Block block : blocks) {
         Segment segment = block.decode();
         require(
-            segment.after() <= at && segment.endHash().equals(history.hashAt(block.end())),
+            segment.after() <= at && history.isHashAt(block.end(), segment.endHash()),
             "%s: %s has stored something else after version %s",
             history.id(),
             node,

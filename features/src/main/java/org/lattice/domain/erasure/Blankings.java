@@ -1,0 +1,179 @@
+package org.lattice.domain.erasure;
+
+import com.google.common.collect.Lists;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
+import org.lattice.domain.ledger.BlankingPass;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.LegalHolds;
+import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.proto.RecordsProto.BlankingJob;
+import org.lattice.domain.proto.RecordsProto.BlankingRow;
+import org.lattice.domain.proto.RecordsProto.BlankingStep;
+import org.lattice.domain.proto.RecordsProto.ErasureStep;
+import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.platform.StorageException;
+import org.lattice.platform.Worker;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
+
+/** What a leader does about erased messages, be its domain their host or a member. */
+final class Blankings {
+  /** The rest are looked at again. */
+  private static final int MOST_WAITING = 64;
+
+  private static final int FILES_PER_STEP = 1024;
+
+  private final ErasureTerm term;
+  private final Ledger ledger;
+  private final Worker aside;
+  private final BackgroundWork background;
+
+  /** The first is being read. */
+  private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
+
+  private record Reading(
+      long end,
+      Function<Conversation, @Nullable BlankingPass> begin,
+      Consumer<BlankingPass> then) {}
+
+  Blankings(ErasureTerm term, Worker aside) {
+    this.term = term;
+    this.ledger = term.ledger();
+    this.aside = term.loop().guard(aside);
+    this.background = new BackgroundWork(term.loop());
+  }
+
+  /** Logs what the row has yet to say of the time and of scrubs. */
+  void look(String conversation, BlankingRow row) {
+    if (row.getMarkedMs() == 0) {
+      log(conversation, step(row).setSteadyMs(ledger.keyClock().steadyMillis()));
+    }
+    long finished = term.erasures().scrubs().getFinished();
+    if (row.getScrub() != 0 && row.getScrub() <= finished) {
+      log(conversation, step(row).setScrubbed(finished));
+    }
+  }
+
+  /**
+   * Checks the history up to a version, and runs the pass that {@code begin} makes of the document,
+   * if it makes one. It may do nothing, so the caller asks again while the ledger shows no effect.
+   */
+  void read(
+      String conversation,
+      long end,
+      Function<Conversation, @Nullable BlankingPass> begin,
+      Consumer<BlankingPass> then) {
+    if (readings.size() < MOST_WAITING
+        && readings.putIfAbsent(conversation, new Reading(end, begin, then)) == null
+        && readings.size() == 1) {
+      background.add(this::check, this::skip);
+    }
+  }
+
+  /** Whether nothing keeps this domain from dropping what the row's mark has erased. */
+  boolean mayDrop(String conversation, long mark) {
+    BlankingRow row = term.erasures().ofMessages(conversation);
+    return row != null
+        && row.getMark() == mark
+        && row.getMarkedMs() != 0
+        && term.state(conversation, row) == ErasureState.PENDING
+        // A restore's findings may yet bring back a hold.
+        && !Restores.areWithdrawing(ledger);
+  }
+
+  /** Only in the turn in which it {@link #mayDrop}. The pass has found the files. */
+  void drop(String conversation, long mark, BlankingJob job, BlankingPass pass) {
+    List<List<String>> files = Lists.partition(List.copyOf(pass.files()), FILES_PER_STEP);
+    for (List<String> some : files.isEmpty() ? List.of(List.<String>of()) : files) {
+      BlankingStep.Builder step = BlankingStep.newBuilder().setMark(mark);
+      step.getDropBuilder()
+          .setJob(job)
+          .setHoldsPlaced(LegalHolds.placed(ledger.store()))
+          .addAllFiles(some)
+          .setVersion(pass.filesThrough())
+          .setEndHash(pass.endHash());
+      log(conversation, step);
+    }
+  }
+
+  void heard(String conversation, BlankingRow row, String domain, ErasureState state) {
+    var heard = ErasureStep.Heard.newBuilder().setDomain(domain).setState(state);
+    log(conversation, step(row).setHeard(heard));
+  }
+
+  void log(String conversation, BlankingStep.Builder step) {
+    term.rounds().add(Erasures.command(conversation, step));
+  }
+
+  static BlankingStep.Builder step(BlankingRow row) {
+    return BlankingStep.newBuilder().setMark(row.getMark());
+  }
+
+  /** Returns whether more of the first one's history must be checked. */
+  private boolean check() {
+    String id = readings.firstEntry().getKey();
+    Reading reading = readings.firstEntry().getValue();
+    ConversationCopy copy = ledger.conversation(id);
+    if (copy.version() < reading.end()
+        || !ledger.documents().canLoad(copy)
+        || !ledger.cache().hasRoomFor(copy)) {
+      return skip();
+    }
+    Conversation document = ledger.documents().of(copy);
+    if (document.version() < reading.end()) {
+      try {
+        ledger.documents().advance(copy);
+        return true;
+      } catch (Documents.FailedCheck failure) {
+        term.rounds().add(failure.remedy());
+        return skip();
+      }
+    }
+    BlankingPass pass = reading.begin().apply(document);
+    if (pass == null) {
+      return skip();
+    }
+    run(id, pass, reading.then());
+    return false;
+  }
+
+  private void run(String id, BlankingPass pass, Consumer<BlankingPass> then) {
+    AtomicBoolean more = new AtomicBoolean();
+    aside.submit(
+        () -> more.set(pass.step()),
+        () -> {
+          if (more.get()) {
+            run(id, pass, then);
+            return;
+          }
+          term.loop().execute(this::skip);
+          if (!pass.hasFailed()) {
+            then.accept(pass);
+          }
+        },
+        failure -> {
+          skip();
+          // The log hears of a failed store from the store itself, and opens it again.
+          if (!(failure instanceof StorageException)) {
+            term.loop().survive(failure);
+          }
+        });
+  }
+
+  private boolean skip() {
+    readings.pollFirstEntry();
+    if (!readings.isEmpty()) {
+      background.add(this::check, this::skip);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,97 @@
+package org.lattice.domain.erasure;
+
+import static java.util.Objects.requireNonNull;
+import static org.lattice.domain.schedule.Nanos.SECOND;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.lattice.document.Conversation;
+import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.RecordsProto.BlankingStep;
+import org.lattice.platform.Alarm;
+import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
+
+/** Erases again the messages that a restore has brought back, and that old data shows as erased. */
+final class FoundBlankings implements Ledger.Listener {
+  private static final int PER_TURN = 16;
+  private static final long GAP_NANOS = SECOND;
+
+  /** A member's level may have to be heard again. */
+  private static final long REFUSED_NANOS = 60 * SECOND;
+
+  private final ErasureTerm term;
+  private final Ledger ledger;
+  private final MessageRequests messages;
+  private final Alarm turn;
+  private final Set<String> resting = new HashSet<>();
+  private String passed = "";
+
+  FoundBlankings(ErasureTerm term, MessageRequests messages) {
+    this.term = term;
+    this.ledger = term.ledger();
+    this.messages = messages;
+    this.turn = new Alarm(term.loop(), this::takeTurn);
+    turn.after(0);
+  }
+
+  @Override
+  public void applied(Command command) {
+    if (ShardErasures.writes(command, Keys.BLANKING_FOUND)) {
+      turn.within(GAP_NANOS / 10);
+    }
+  }
+
+  private void takeTurn() {
+    List<String> ids = term.erasures().after(Keys.BLANKING_FOUND, passed, PER_TURN);
+    if (!ids.isEmpty() || !passed.isEmpty()) {
+      turn.after(GAP_NANOS);
+    }
+    passed = ids.size() < PER_TURN ? "" : ids.getLast();
+    ids.stream().filter(id -> !resting.contains(id)).forEach(this::repeat);
+  }
+
+  private void repeat(String id) {
+    byte[] key = Keys.BLANKING_FOUND.of(id);
+    BlankingNotice found =
+        Stored.parse(BlankingNotice.parser(), requireNonNull(ledger.store().get(key)));
+    ConversationCopy copy = ledger.conversation(id);
+    if (!copy.hosted()) {
+      var open = BlankingStep.newBuilder().setMark(found.getMark()).setOpen(true);
+      term.rounds().add(Erasures.command(id, open));
+    } else if (!copy.isErased() && !isErasedAgain(copy, found)) {
+      return;
+    }
+    term.rounds().add(Stored.write(Stored.delete(key)));
+  }
+
+  /** The recovery comes first, since a member may have the mark. */
+  private boolean isErasedAgain(ConversationCopy copy, BlankingNotice found) {
+    Conversation document = messages.documentOf(copy);
+    if (document == null) {
+      return false;
+    }
+    List<Long> back =
+        found.getBlanking().getMessagesMap().keySet().stream()
+            .filter(
+                id -> document.message(id) != null && !document.erased().messages().containsKey(id))
+            .sorted()
+            .toList();
+    if (!back.isEmpty()) {
+      messages.mark(
+          document,
+          back,
+          refusal -> {
+            if (refusal != null && resting.add(copy.id())) {
+              term.loop().schedule(REFUSED_NANOS, () -> resting.remove(copy.id()));
+            }
+          });
+    }
+    return back.isEmpty();
+  }
+}

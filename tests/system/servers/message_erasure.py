@@ -1,0 +1,144 @@
+"""An erased message stays on some disk, takes others' history with it, or stops a member.
+
+The last release stores the history, and its host is then upgraded and split. One member is away
+under a hold, one has left and runs the last release until the end, and one comes later.
+
+Tags: long """
+
+import signal
+from pathlib import Path
+
+from rig import LAST_RELEASE, LATTICE, Domain, Rig, lattice, main, need, release, until, within
+from shards import allow_splits, split
+from upgrades import restore, upgrade
+
+OLD = release(LAST_RELEASE)
+SECRET = "hunter2-Zq9xWvk"
+
+
+def traces(secret: Path, *places: Path) -> str:
+    code, said = lattice("find-text", "--text-file", secret, *places, check=False)
+    return "" if code == 0 else said
+
+
+def on_disks(domain: Domain, secret: Path) -> str:
+    domain.stop()
+    found = traces(secret, *(node.data for node in domain.nodes))
+    domain.start()
+    return found
+
+
+def verified(domain: Domain, conversation: str) -> str:
+    export = domain.folder / "export"
+    export.unlink(missing_ok=True)
+    domain.serving().cli("export", conversation, export)
+    return lattice("verify", export, "--keys", domain.keys, check=False)[1]
+
+
+def story(rig: Rig) -> str | None:
+    alpha, beta = rig.domain("alpha.test", 3, OLD), rig.domain("beta.test", 1)
+    gamma, delta = rig.domain("gamma.test", 1, OLD), rig.domain("delta.test", 1)
+    omega = rig.domain("omega.test", 1)
+    allow_splits(alpha)
+    rig.federate()
+    for domain, name in zip((alpha, beta, gamma, delta, omega), "ann bob gil dee oz".split()):
+        domain.add(name)
+    secret, before, whole, after = (alpha.folder / name for name in ("secret", "0", "1", "2"))
+    secret.write_text(SECRET)
+    pad = alpha.create("ann", "pad", "bob@beta.test", "gil@gamma.test", "dee@delta.test")
+    path = f"/conversations/{pad}"
+    until("bob is invited", lambda: beta.texts("bob", pad) == ["first"])
+
+    def paste() -> tuple[int, dict[str, int]]:
+        return beta.ask("bob", "POST", f"{path}/messages", {"text": f"it is {SECRET}"}, "paste")
+
+    pasted = paste()[1]
+    beta.save("bob", "PATCH", f"{path}/messages/{pasted['message']}",
+              {"version": pasted["version"], "text": "it is in the file"})
+    file = beta.save("bob", "POST", f"{path}/files?name=keys.txt", SECRET.encode())
+    beta.save("bob", "POST", f"{path}/messages", {"spans": [file["span"]]})
+    wiped = alpha.post("ann", pad, "evidence")
+    beta.save("bob", "DELETE", f"{path}/messages/{wiped['message']}?version={wiped['version']}")
+    until("the old member has the file", lambda: gamma.api(
+        "gil", "GET", f"{path}/files/{file['digest']}")[0] == 200)
+    upgrade(alpha)
+    split(alpha, 0)
+    alpha.serving().cli("backup", before)
+    need("found" in traces(secret, before), "no secret")
+
+    erasure = {"confirm": pad, "messages": [pasted["message"]]}
+    refused = beta.ask("bob", "POST", f"{path}/erasure/messages", erasure)[1]
+    if refused.get("error") != "outdated" or "gamma.test" not in refused["message"]:
+        return f"beside an old member: {refused}"
+    alpha.save("ann", "DELETE", f"{path}/participants/gil@gamma.test")
+    delta.serving().cli("holds", "add", "--person", "dee")
+    delta.stop()
+    alpha.post("ann", pad, "while delta is away")
+    if beta.ask("bob", "POST", f"{path}/erasure/messages", erasure)[1].get("erased") != 1:
+        return "the author cannot erase"
+    code, said = beta.serving().cli("erase-messages", "--person", "bob", check=False)
+    if code != 1 or "1 erased, 1 to erase" not in said:
+        return f"without confirmation: {said}"
+    beta.serving().cli("erase-messages", "--person", "bob", "--yes")
+
+    def listed() -> dict[str, str]:
+        code, body = alpha.serving().admin("GET", "/erasures/messages")
+        return dict(body[0]["domains"]) if code == 200 and body else {}
+
+    def stands(**states: str) -> bool:
+        expected = {f"{name}.test": state for name, state in states.items()}
+        return within(300, lambda: expected.items() <= listed().items(), 0.5)
+
+    if not stands(alpha="pending", beta="erased", gamma="unsupported", delta="pending"):
+        return f"while a member is away: {listed()}"
+    down = alpha.nodes[2]
+    down.stop(signal.SIGKILL)
+    delta.start()
+    if not stands(alpha="erasing", delta="kept") or within(10, lambda: listed().get(
+            "alpha.test") == "erased"):
+        return f"with a hold, and a node down: {listed()}"
+    down.start()
+    if not stands(alpha="erased"):
+        return f"once the node is back: {listed()}"
+    if (again := paste())[0] != 201 or again[1]["version"] != pasted["version"]:
+        return f"the repeated post gets {again}"
+    alpha.serving().cli("backup", whole)
+    alpha.serving().cli("backup", after, "--since", before)
+    if found := on_disks(alpha, secret) + on_disks(beta, secret) + traces(secret, whole, after):
+        return f"they say that they have erased: {found}"
+    played = str(alpha.ask("ann", "GET", f"{path}/changes?after=0"))
+    if SECRET in played or "evidence" not in played or "*" * len(SECRET) not in played:
+        return f"the playback has {played}"
+    if SECRET not in str(delta.serving().admin("GET", f"/record?conversation={pad}")):
+        return "the operator who holds it does not get it"
+    if (got := delta.ask("dee", "GET", f"{path}/changes?after=0"))[0] != 403:
+        return f"the user under a hold gets {got}"
+
+    alpha.save("ann", "PUT", f"{path}/participants/oz@omega.test", {"role": "editor"})
+    omega.post("oz", pad, "a newcomer")
+    if not omega.ask("oz", "GET", path)[1]["copy"].get("hostsWordThrough"):
+        return "the newcomer is not told what rests on the host's word"
+    delta.serving().cli("holds", "release", "--person", "dee")
+    upgrade(gamma)
+    if not stands(gamma="erased", delta="erased", omega="erased"):
+        return f"after the release and the upgrade: {listed()}"
+    if found := "".join(on_disks(domain, secret) for domain in (gamma, delta, omega)):
+        return f"the others say that they have erased: {found}"
+
+    restore(alpha, before, [LATTICE] * 3)
+    for node in alpha.nodes:
+        for folder in node.data.glob("set-aside-*"):
+            folder.rename(alpha.folder / f"{node.port}-{folder.name}")
+    beta.post("bob", pad, "after the restore")
+    states = dict.fromkeys("alpha beta gamma delta omega".split(), "erased")
+    if not stands(**states) or (found := on_disks(alpha, secret)):
+        return f"after the restore: {listed()} {found}"
+    for domain in alpha, beta, gamma, delta, omega:
+        if "is intact" not in (said := verified(domain, pad)) or "Host's word" not in said:
+            return f"{domain.name}'s export: {said}"
+    texts = omega.read("oz", pad)
+    expected = ["first", "while delta is away", "a newcomer", "after the restore"]
+    return None if isinstance(texts, list) and [*filter(None, texts)] == expected else str(texts)
+
+
+main(story)
