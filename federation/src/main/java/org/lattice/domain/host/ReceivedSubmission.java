@@ -30,6 +30,7 @@ public final class ReceivedSubmission {
 
   private final String peer;
   private List<Proof> proofs = List.of();
+  private boolean signed;
 
   private ReceivedSubmission(Submission submission, String peer, String host) {
     this.submission = submission;
@@ -45,6 +46,19 @@ public final class ReceivedSubmission {
       var _ = received.proofs(signatures);
     }
     return received;
+  }
+
+  /** {@code signed} if the home has checked its signature. Siblings take each other's word. */
+  public static ReceivedSubmission fromHome(
+      Submission submission, String peer, String host, boolean signed) {
+    ReceivedSubmission received = new ReceivedSubmission(submission, peer, host);
+    received.signed = signed;
+    return received;
+  }
+
+  /** Whether its signature has been found to hold. Whether that key counts is another question. */
+  public boolean isSigned() {
+    return signed;
   }
 
   /** What ordering its deltas will read. */
@@ -71,7 +85,8 @@ public final class ReceivedSubmission {
               .build();
       List<Proof> all = new MerkleTree(leaves).proofs(stem);
       // The first leaf lies deepest, so if its proof holds they all do.
-      proofs = signatures.signed(peer, leaves.getFirst(), all.getFirst()) ? all : List.of();
+      signed = signed || signatures.signed(peer, leaves.getFirst(), all.getFirst());
+      proofs = signed ? all : List.of();
     }
     return proofs;
   }

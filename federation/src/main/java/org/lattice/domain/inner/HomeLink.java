@@ -17,6 +17,7 @@ import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.InnerProto.Batch;
+import org.lattice.domain.proto.InnerProto.Carried;
 import org.lattice.domain.proto.InnerProto.Event;
 import org.lattice.domain.proto.InnerProto.Hello;
 import org.lattice.domain.proto.InnerProto.Inner;
@@ -67,7 +68,8 @@ public final class HomeLink implements PeerChannels {
 
     default void granted(PeerChannel link) {}
 
-    void receive(PeerChannel link, Packet packet);
+    /** {@code signed} if the home has found its submission's signature to hold. */
+    void receive(PeerChannel link, Packet packet, boolean signed);
 
     default Publisher.Sent sentTo(String peer) {
       return new Publisher.Sent(-1, 0, false);
@@ -241,8 +243,9 @@ public final class HomeLink implements PeerChannels {
   void receive(InnerChannel channel, Event event) {
     switch (event.getKindCase()) {
       case CARRIED -> {
-        user.receive(channel, channel.arrived(event.getCarried(), publishing.epoch()));
-        if (event.getCarried().getPacket().getHeadRequestsCount() > 0) {
+        Carried carried = event.getCarried();
+        user.receive(channel, channel.arrived(carried, publishing.epoch()), carried.getSigned());
+        if (carried.getPacket().getHeadRequestsCount() > 0) {
           channel.flush(); // While it still knows which packet that answers.
         }
       }

@@ -181,8 +181,12 @@ public final class Junction {
     sessions.values().forEach(shard -> shard.clockMillis = wallMillis);
   }
 
-  /** Passes on what a packet asks about hosted conversations, and returns the rest. */
-  public Packet route(Link link, Packet packet) {
+  /**
+   * Passes on what a packet asks about hosted conversations, and returns the rest.
+   *
+   * @param signed whether its submission's signature has been found to hold
+   */
+  public Packet route(Link link, Packet packet, boolean signed) {
     Crossing crossing = byPeer.get(link.peer());
     if (crossing == null) {
       return Packet.getDefaultInstance();
@@ -194,7 +198,7 @@ public final class Junction {
     if (!term.ledger().keys().peers().equals(Senders.ALL)) {
       crossing.errands.divide(packet, routing);
     }
-    routing.send();
+    routing.send(signed);
     return rest;
   }
 

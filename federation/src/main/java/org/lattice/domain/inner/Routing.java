@@ -21,7 +21,7 @@ import org.lattice.trust.Signer;
 
 /**
  * Divides one of a peer's packets among the hosted shards. What is for a shard without a session is
- * dropped, and its next leader gets it from {@link Requests}. Each shard checks what it is given.
+ * dropped, and its next leader gets it from {@link Requests}.
  */
 final class Routing {
   private static final double LATEST_WEIGHT = 0.1;
@@ -95,12 +95,20 @@ final class Routing {
   }
 
   void send() {
+    send(false);
+  }
+
+  /** With {@code signed}, the shards need not check the submission's signature. */
+  void send(boolean signed) {
     parts.forEach(
         (leg, part) ->
             leg.tell(
                 Event.newBuilder()
                     .setCarried(
-                        Carried.newBuilder().setPacket(part).setNumber(link.packetNumber()))));
+                        Carried.newBuilder()
+                            .setPacket(part)
+                            .setNumber(link.packetNumber())
+                            .setSigned(signed))));
   }
 
   /** A key of this domain's may have signed in one shard alone. */

@@ -92,7 +92,7 @@ final class Fellows implements HomeLink.User {
   }
 
   @Override
-  public void receive(PeerChannel link, Packet packet) {
+  public void receive(PeerChannel link, Packet packet, boolean signed) {
     int favours = packet.getSignerInfosCount() + packet.getSignerRequestsCount();
     if (favours > 0 && link.grants(Math.min(favours, SignerGate.MOST_PER_PACKET))) {
       signerGate.receive(link.peer(), packet);

@@ -263,8 +263,9 @@ final class Peers implements Outside, Links.Handler {
   public Runnable read(Link link, Packet packet, boolean bulk, boolean onSpareCore) {
     // History that nobody watches may never be read, so its signatures are left until then.
     Signatures signatures = onSpareCore ? signaturesForAnyThread : null;
+    // A spare core checks for the hosted shards too, whose loops each would have to.
     ReceivedSubmission submission =
-        packet.hasSubmission() && junction == null
+        packet.hasSubmission() && (junction == null || onSpareCore)
             ? ReceivedSubmission.parse(
                 packet.getSubmission(), link.peer(), ledger.domain(), signatures)
             : null;
@@ -313,7 +314,12 @@ final class Peers implements Outside, Links.Handler {
       ledger.keyClock().prove(packet.getProvenTimeMs());
     }
     takeSigners(host, packet);
-    hosting.receive(link, junction == null ? packet : junction.route(link, packet), submission);
+    if (junction == null) {
+      hosting.receive(link, packet, submission);
+    } else {
+      boolean signed = submission != null && submission.isSigned();
+      hosting.receive(link, junction.route(link, packet, signed), null);
+    }
     for (ReceivedSegment segment : segments) {
       boolean ours = Names.isHostedBy(segment.segment().conversation(), ledger.domain());
       if (!ours || !recover(link, segment)) {

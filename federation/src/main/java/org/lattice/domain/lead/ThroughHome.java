@@ -94,13 +94,14 @@ final class ThroughHome implements Outside, HomeLink.User {
   }
 
   @Override
-  public void receive(PeerChannel link, Packet packet) {
+  public void receive(PeerChannel link, Packet packet, boolean signed) {
     parts.signerGate().receive(link.peer(), packet);
     hosting.receive(
         link,
         packet,
         packet.hasSubmission()
-            ? ReceivedSubmission.parse(packet.getSubmission(), link.peer(), ledger.domain(), null)
+            ? ReceivedSubmission.fromHome(
+                packet.getSubmission(), link.peer(), ledger.domain(), signed)
             : null);
     if (recovery.isActive() || packet.getSegmentsCount() > 0) {
       recover(link, packet);

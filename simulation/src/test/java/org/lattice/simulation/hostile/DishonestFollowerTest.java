@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Delta;
 import org.lattice.document.WriterId;
@@ -21,6 +23,7 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.protocol.proto.FederationProto.Submission;
 import org.lattice.protocol.proto.FederationProto.Want;
 import org.lattice.protocol.testing.Forgery;
+import org.lattice.simulation.SimulatedDomain;
 
 /** A domain writes only as its own users, and reads only what it was given. */
 class DishonestFollowerTest extends HostileStory {
@@ -66,6 +69,41 @@ class DishonestFollowerTest extends HostileStory {
 
     awaitBlame(A, EVIL, "had not signed");
     assertUnchanged();
+  }
+
+  /** Only node 1 has spare cores, on which a home checks for the hosted shards. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSplitHostChecksEachSignatureOnce(int homesLeader) {
+    SimulatedDomain host = federation.domain(A);
+    boolean begun = host.call(root -> root.operator().halve(0));
+    assertThat(begun).isTrue();
+    federation.await("it is split", () -> host.leader().shards().map().pending() == null);
+    while (host.leader().number() != homesLeader) {
+      host.leader().replica().stepDown();
+      pause(3);
+    }
+    evil.meet(A);
+    pause(1);
+
+    Submission.Builder altered = submission(pad.id(), delta(EVE, "real"));
+    altered.getDeltasBuilder(0).setDelta(delta(EVE, Forgery.TEXT).bytes());
+    submit(altered);
+    awaitBlame(A, EVIL, "had not signed");
+
+    long before = hostsChecks();
+    submit(submission(pad.id(), delta(EVE, "real")));
+    awaitText(pad, "real>");
+    assertThat(hostsChecks() - before).isEqualTo(1);
+  }
+
+  /** Each shard counts its checks when it applies its next log entry. */
+  private long hostsChecks() {
+    federation.enrol("user" + federation.scheduler().nanos() + "@" + A);
+    pause(1);
+    return federation.domain(A).nodes().stream()
+        .mapToLong(node -> node.process().meters().counter("signature_checks", "").value())
+        .sum();
   }
 
   @Test
