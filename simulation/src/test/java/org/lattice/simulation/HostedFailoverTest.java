@@ -59,9 +59,12 @@ class HostedFailoverTest extends ShardStory {
     assertThat(connectionsMade()).isEqualTo(connections);
   }
 
-  @Test
-  void aPeerThatReachesANewHomeBeforeTheShardsConnectsOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {250, 1200})
+  void aPeerThatReachesANewHomeBeforeTheShardsConnectsOnce(int lateMillis) {
     OpenConversation bobs = federation.user(BOB).open(start(idIn(RIGHT, 0), BOB).id());
+    OpenConversation unwatched = start(idIn(RIGHT, 1), BOB);
+    OpenConversation elsewhere = federation.user(BOB).open(idIn(LEFT, 0));
     converge();
     SimulatedNode old = sharded.leader();
     Runnable reconnect = deafen(RIGHT, INNER_CHANNEL);
@@ -69,16 +72,19 @@ class HostedFailoverTest extends ShardStory {
     federation.await(
         "another leads", () -> sharded.nodes().stream().anyMatch(SimulatedNode::isLeading));
     type(bobs, "x");
-    federation.runFor(ofMillis(250));
+    type(unwatched, "y");
+    type(elsewhere, "z");
+    federation.runFor(ofMillis(lateMillis));
     long made = connectionsMade();
     assertThat(made).isPositive();
+    assertThat(elsewhere.version()).isEqualTo(2);
 
     reconnect.run();
-    awaitSaved(bobs);
-    federation.runFor(ofSeconds(1));
+    federation.await("it is saved", ofMillis(400), () -> bobs.version() == 2);
+    old.restart();
+    converge();
 
     assertThat(connectionsMade()).isEqualTo(made);
-    old.restart();
   }
 
   @Test

@@ -50,7 +50,16 @@ final class Crossing {
   private final Pulls bulk;
 
   /** Null if some hosted keys have no leg. Nothing can then be said of all changes. */
-  private final @Nullable Long epoch;
+  private @Nullable Long epoch;
+
+  /**
+   * It began while some hosted shards were changing leaders, and can take them on as they answer. A
+   * node's loss often changes a home's leader and a hosted shard's together.
+   */
+  boolean awaitsShards;
+
+  /** What the peer has asked of all shards while there was no epoch. */
+  private final Packet.Builder postponed = Packet.newBuilder();
 
   private @Nullable RenewedHeads renewing;
 
@@ -106,10 +115,9 @@ final class Crossing {
     tellAll(connected(nowNanos - link.heardBeforeNanos()));
   }
 
-  /** Whether new legs can take the ended ones' place without the peer's help. */
-  boolean canCarryOn(long newEpoch) {
-    return epoch != null
-        && epoch == newEpoch
+  /** Whether new legs can take the ended or missing ones' place without the peer's help. */
+  boolean canCarryOn(@Nullable Long newEpoch) {
+    return (epoch == null ? awaitsShards : epoch.equals(newEpoch))
         && requests.isWhole()
         && testimony.isIdle()
         && (renewing == null || !renewing.isOpen())
@@ -122,7 +130,10 @@ final class Crossing {
    * @param silentNanos for how long the ended legs have not been heard
    */
   void carryOn(
-      Collection<HostedShard> shards, long silentNanos, Function<List<Leg>, Routing> routings) {
+      Collection<HostedShard> shards,
+      @Nullable Long newEpoch,
+      long silentNanos,
+      Function<List<Leg>, Routing> routings) {
     List<Leg> kept = legs.stream().filter(leg -> !leg.shard.session.isOver()).toList();
     long named =
         legs.stream()
@@ -147,6 +158,10 @@ final class Crossing {
             routing);
         allowPage(leg);
       }
+    }
+    if (epoch == null && newEpoch != null) {
+      epoch = newEpoch;
+      receive(postponed.build(), routing);
     }
     var _ = routing.divide(requests.standing());
     routing.send();
@@ -204,6 +219,7 @@ final class Crossing {
   /** The parts of a peer's packet that concern all shards together. */
   void receive(Packet packet, Routing routing) {
     if (epoch == null) {
+      postpone(packet);
       return;
     }
     if (packet.hasConfirmation()
@@ -224,6 +240,15 @@ final class Crossing {
       renewing = new RenewedHeads(link.packetNumber(), heads, legs.size());
       legs.forEach(leg -> routing.to(leg).addAllHeadRequests(packet.getHeadRequestsList()));
     }
+  }
+
+  /** The answer to a request for heads goes by its packet's number, so that must come again. */
+  private void postpone(Packet packet) {
+    if (packet.hasSubscribe()) {
+      postponed.setSubscribe(packet.getSubscribe());
+    }
+    postponed.setListLimit(Math.max(postponed.getListLimit(), packet.getListLimit()));
+    awaitsShards &= packet.getHeadRequestsCount() == 0;
   }
 
   void receive(HostedShard shard, Event event) {

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,9 +47,6 @@ public final class Junction {
   /** A leader that has received what came this long after a submission has probably saved it. */
   private static final long SAVING_NANOS = 300 * MILLI;
 
-  /** The hosted shards' leaders answer a new home well within this, if there are any. */
-  private static final long GATHERING_NANOS = 500 * MILLI;
-
   private final LeaderTerm term;
   private final SignerGate signerGate;
   private final Timekeeper time;
@@ -80,14 +76,11 @@ public final class Junction {
   private final Set<String> loggedMembers = new HashSet<>();
   private final Requests.Kept kept;
 
-  /** The peers that have connected before the hosted shards. Null once those are not waited for. */
-  private @Nullable Set<Link> early = new LinkedHashSet<>();
-
   private long termNumber;
   private long connections;
   private boolean recovered;
 
-  /** While some keys have lost their session, the time before which all had reached them. */
+  /** While some keys have been without a session for a short time, the time before which all had reached them. */
   private @Nullable Long lostNanos;
 
   /** {@code meet} opens the link to a member, unless there is one. */
@@ -119,31 +112,16 @@ public final class Junction {
     neighbours.map().shards().stream()
         .flatMap(shard -> shard.addresses().stream())
         .forEach(address -> neighbours.inner().send(address, call));
-    term.loop().schedule(GATHERING_NANOS, this::takeEarlyPeers);
+    lostNanos = term.loop().nanos();
+    restart.within(ABSENCE_NANOS);
     tick();
   }
 
-  /**
-   * Whether packets should wait, as some hosted shards have yet to answer. The busiest peers are
-   * the first to reach a new leader, and their connections would have to start again.
-   */
   public boolean awaitsShards() {
-    return early != null;
-  }
-
-  private void takeEarlyPeers() {
-    Set<Link> waiting = early;
-    early = null;
-    if (waiting != null) {
-      waiting.forEach(this::connected);
-    }
+    return false;
   }
 
   public void connected(Link link) {
-    if (early != null) {
-      early.add(link);
-      return;
-    }
     Crossing crossing =
         new Crossing(
             ++connections,
@@ -153,6 +131,7 @@ public final class Junction {
             links.paced(),
             List.copyOf(shards.values()),
             epoch());
+    crossing.awaitsShards = lostNanos != null;
     byNumber.put(crossing.number, crossing);
     byPeer.put(link.peer(), crossing);
     crossing.open(term.loop().nanos());
@@ -160,9 +139,6 @@ public final class Junction {
   }
 
   public void disconnected(Link link) {
-    if (early != null) {
-      early.remove(link);
-    }
     Crossing crossing = byPeer.remove(link.peer());
     if (crossing != null) {
       byNumber.remove(crossing.number);
@@ -336,27 +312,33 @@ public final class Junction {
         byNumber.values().forEach(crossing -> crossing.addHome(added));
       } else if (epoch == null) {
         restart.within(ABSENCE_NANOS);
+        byNumber.values().stream()
+            .filter(crossing -> recovered && crossing.canCarryOn(null))
+            .forEach(crossing -> carryOn(crossing, null));
       } else {
         carryOn(epoch);
-        takeEarlyPeers();
       }
     }
   }
 
   private void carryOn(long epoch) {
     restart.clear();
-    long silentNanos = lostNanos == null ? 0 : term.loop().nanos() - lostNanos;
-    lostNanos = null;
     for (Crossing crossing : List.copyOf(byNumber.values())) {
       if (recovered && crossing.canCarryOn(epoch)) {
-        crossing.carryOn(
-            shards.values(),
-            silentNanos,
-            legs -> new Routing(term.ledger(), signerGate, crossing.link, legs));
+        carryOn(crossing, epoch);
       } else {
         crossing.link.restart();
       }
     }
+    lostNanos = null;
+  }
+
+  private void carryOn(Crossing crossing, @Nullable Long epoch) {
+    crossing.carryOn(
+        shards.values(),
+        epoch,
+        lostNanos == null ? 0 : term.loop().nanos() - lostNanos,
+        legs -> new Routing(term.ledger(), signerGate, crossing.link, legs));
   }
 
   private boolean isOutranked(Hello hello) {
