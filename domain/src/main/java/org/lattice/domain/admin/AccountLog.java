@@ -63,7 +63,7 @@ public final class AccountLog {
     CompletableFuture<Boolean> logged =
         command.getRows().getRowsCount() == 0 && !outlast
             ? completedFuture(true)
-            : services.leadership().offer(command);
+            : services.leadership().attempt(command);
     return logged.thenCompose(
         done -> {
           if (!done || !change.awaitsEveryShard()) {

@@ -117,10 +117,6 @@ public final class Junction {
     tick();
   }
 
-  public boolean awaitsShards() {
-    return false;
-  }
-
   public void connected(Link link) {
     Crossing crossing =
         new Crossing(

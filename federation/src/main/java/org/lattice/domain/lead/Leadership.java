@@ -199,10 +199,6 @@ public final class Leadership implements Ledger.Listener {
     return attempt(command, this::sendAsOffer);
   }
 
-  public CompletableFuture<Boolean> offer(Command command) {
-    return attempt(command);
-  }
-
   /** The same, by another way to the log. */
   public CompletableFuture<Boolean> attempt(Command command, Consumer<Command> way) {
     return await(command, way).thenApply(Outcome.APPLIED::equals);

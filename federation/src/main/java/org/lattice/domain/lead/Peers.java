@@ -406,7 +406,7 @@ final class Peers implements Outside, Links.Handler {
   public boolean hasRoom(boolean bulk) {
     return term.rounds().hasRoom(bulk)
         && (junction == null
-            || (!junction.awaitsShards() && (!recovery.isActive() || junction.hasRoomToRecover())));
+            || !recovery.isActive() || junction.hasRoomToRecover());
   }
 
   @Override
