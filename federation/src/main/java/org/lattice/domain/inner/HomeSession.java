@@ -188,6 +188,8 @@ final class HomeSession {
 
   void leave() {
     if (session != null) {
+      long deliveredNanos = session.deliveredNanos();
+      connected.values().forEach(channel -> channel.doubtSince(deliveredNanos));
       session.end();
       session = null;
       toldCorrections = null;

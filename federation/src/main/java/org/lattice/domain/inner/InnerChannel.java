@@ -48,6 +48,8 @@ final class InnerChannel implements PeerChannel {
 
   private static final long REOPENING_NANOS = 120 * SECOND;
 
+  private static final long FAILOVER_NANOS = 3 * SECOND;
+
   private final String peer;
   private final Loop loop;
   private final HomeLink homeLink;
@@ -71,6 +73,7 @@ final class InnerChannel implements PeerChannel {
 
   private long connectedAtNanos;
   private long heardBeforeNanos;
+  private long doubtedNanos;
   private long roundTripNanos;
   private int gatherMillis;
   private int level = Levels.FIRST;
@@ -90,6 +93,7 @@ final class InnerChannel implements PeerChannel {
     this.marks = marks;
     this.favours = Favours.forPeer(loop.nanos());
     this.lostNanos = loop.nanos() - REOPENING_NANOS;
+    this.doubtedNanos = loop.nanos() - FAILOVER_NANOS;
   }
 
   void opening() {
@@ -102,11 +106,20 @@ final class InnerChannel implements PeerChannel {
     requireNonNull(home).disconnect(connection);
   }
 
+  /** Its home has gone, and may not have passed on what it was given since that time. */
+  void doubtSince(long nanos) {
+    doubtedNanos = nanos;
+  }
+
   void connect(HomeSession through, long number, Connected connected) {
     home = through;
     connection = number;
     connectedAtNanos = loop.nanos();
     heardBeforeNanos = loop.nanos() - connected.getSilentNanos();
+    // A new home counts the peer's silence only from its own start.
+    if (loop.nanos() - doubtedNanos < FAILOVER_NANOS && doubtedNanos - heardBeforeNanos < 0) {
+      heardBeforeNanos = doubtedNanos;
+    }
     roundTripNanos = connected.getRoundTripNanos();
     level = Levels.ofField(connected.getLevel());
     next = null;
