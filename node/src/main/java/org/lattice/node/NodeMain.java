@@ -25,6 +25,9 @@ public final class NodeMain {
   /** With fewer on each node, even a leader with cold code keeps up. */
   private static final int MANY_CLIENTS = 200;
 
+  /** The long drill needs about 70 MB, which no budget counts. */
+  private static final long ROOMY_HEAP_BYTES = 1L << 30;
+
   private NodeMain() {}
 
   /** For the launcher, which has no use for the command line's parser. */
@@ -62,6 +65,9 @@ public final class NodeMain {
 
   private static void drill(Node node) {
     var _ = FailoverDrill.play();
+    if (Runtime.getRuntime().maxMemory() < ROOMY_HEAP_BYTES) {
+      return;
+    }
     while (!isLarge(node.shards())) {
       sleepUninterruptibly(GROWTH_LOOK);
     }

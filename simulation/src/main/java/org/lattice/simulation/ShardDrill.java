@@ -8,6 +8,7 @@ import static org.lattice.simulation.User.FIRST_MESSAGE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
@@ -34,7 +35,11 @@ public final class ShardDrill {
           "flo@d.invalid");
 
   private static final int PADS = 24;
-  private static final int ACTS = 40;
+
+  /** Each begins afresh, since all that is typed stays in memory. */
+  private static final int PLAYS = 4;
+
+  private static final int ACTS = 9;
   private static final int TICKS_PER_ACT = 60;
   private static final int KEYS_PER_TICK = 4;
   private static final int TICK_MILLIS = 6;
@@ -55,13 +60,16 @@ public final class ShardDrill {
 
   /** Takes about ten CPU-seconds. Returns whether everyone ended with the same text. */
   public static boolean play() {
-    ShardDrill drill = new ShardDrill();
-    drill.prepare();
+    return IntStream.range(0, PLAYS).allMatch(_ -> new ShardDrill().playOnce());
+  }
+
+  private boolean playOnce() {
+    prepare();
     for (int act = 0; act < ACTS; act++) {
-      drill.type();
-      drill.stepDown(act);
+      type();
+      stepDown(act);
     }
-    return drill.loseANode();
+    return loseANode();
   }
 
   private void prepare() {
