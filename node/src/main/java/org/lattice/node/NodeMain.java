@@ -17,6 +17,7 @@ import org.lattice.platform.local.DataFolder;
 import org.lattice.simulation.FailoverDrill;
 import org.lattice.simulation.ShardDrill;
 import org.lattice.trust.Verifier;
+import org.slf4j.LoggerFactory;
 
 /** The node process. */
 public final class NodeMain {
@@ -71,7 +72,12 @@ public final class NodeMain {
     while (!isLarge(node.shards())) {
       sleepUninterruptibly(GROWTH_LOOK);
     }
-    var _ = ShardDrill.play();
+    try {
+      var _ = ShardDrill.play();
+    } catch (RuntimeException | AssertionError e) {
+      // Every node of the domain plays it at the same moment, and none needs it.
+      LoggerFactory.getLogger(NodeMain.class).warn("The warm-up of a leader's code ended early", e);
+    }
   }
 
   private static boolean isLarge(Shards shards) {

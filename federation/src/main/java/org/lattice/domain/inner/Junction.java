@@ -80,7 +80,10 @@ public final class Junction {
   private long connections;
   private boolean recovered;
 
-  /** While some keys have been without a session for a short time, the time before which all had reached them. */
+  /**
+   * While some keys have been without a session for a short time, the time before which all had
+   * reached them.
+   */
   private @Nullable Long lostNanos;
 
   /** {@code meet} opens the link to a member, unless there is one. */

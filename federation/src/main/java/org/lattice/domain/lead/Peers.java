@@ -405,8 +405,7 @@ final class Peers implements Outside, Links.Handler {
   @Override
   public boolean hasRoom(boolean bulk) {
     return term.rounds().hasRoom(bulk)
-        && (junction == null
-            || !recovery.isActive() || junction.hasRoomToRecover());
+        && (junction == null || !recovery.isActive() || junction.hasRoomToRecover());
   }
 
   @Override
