@@ -14,7 +14,7 @@ final class GatherLevel {
   private static final long LONGEST_NANOS = Protocols.LONGEST_GATHER_MILLIS * MILLI;
 
   /** A person's keys are about this far apart, so a shorter time delays them and joins none. */
-  private static final long SHORTEST_NANOS = 200 * MILLI;
+  static final long SHORTEST_NANOS = 200 * MILLI;
 
   /** A full loop may keep such a queue. It costs less than the shortest gathering. */
   private static final long BEARABLE_NANOS = 100 * MILLI;

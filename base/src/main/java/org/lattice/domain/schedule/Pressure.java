@@ -58,6 +58,11 @@ public final class Pressure {
     alarm.roughlyWithin(IDLE_SAMPLE_NANOS);
   }
 
+  /** Whether so much gathering would join a typist's keys, and not only delay them. */
+  public static boolean joinsKeys(int millis) {
+    return millis * MILLI >= GatherLevel.SHORTEST_NANOS;
+  }
+
   public int gatherMillis() {
     return level.millis();
   }

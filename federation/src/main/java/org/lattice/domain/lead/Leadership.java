@@ -31,6 +31,7 @@ import org.lattice.domain.schedule.Batcher;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.Seats;
+import org.lattice.domain.schedule.Pressure;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.Cursors;
@@ -169,7 +170,8 @@ public final class Leadership implements Ledger.Listener {
 
   /** For how long those who type in a host's conversations should gather their keystrokes. */
   public int gatherMillis(String host) {
-    return Math.max(pressure.gatherMillis(), health.getGatherMsOrDefault(host, 0));
+    int millis = Math.max(pressure.gatherMillis(), health.getGatherMsOrDefault(host, 0));
+    return Pressure.joinsKeys(millis) ? millis : 0;
   }
 
   /** Sends a command that the caller repeats until it sees the effect. */
