@@ -55,6 +55,7 @@ final class Spread {
   private final NodeLoad own;
   private final Map<Integer, NodeLoad> takers;
   private final List<NodeLoad> all;
+  private final boolean oneLeads;
   private final boolean sparesLeader;
   private final double meanClients;
 
@@ -64,7 +65,8 @@ final class Spread {
     this.takers = Maps.filterValues(siblings, load -> fill(load) < ROOMY);
     this.all = new ArrayList<>(siblings.values());
     all.add(own);
-    this.sparesLeader = all.size() > 2 && all.stream().filter(NodeLoad::getLeads).count() == 1;
+    this.oneLeads = all.stream().filter(NodeLoad::getLeads).count() == 1;
+    this.sparesLeader = oneLeads && all.size() > 2;
     this.meanClients =
         (double) all.stream().mapToInt(NodeLoad::getClients).sum()
             / (all.size() - (sparesLeader ? 1 : 0));
@@ -147,7 +149,7 @@ final class Spread {
   }
 
   private double busy(NodeLoad load) {
-    return load.getBusy() + (isSpared(load) ? LEADING : 0);
+    return load.getBusy() + (oneLeads && load.getLeads() ? LEADING : 0);
   }
 
   /** If it fails, its successor then has enough to do without its clients. */

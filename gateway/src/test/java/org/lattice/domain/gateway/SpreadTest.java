@@ -77,7 +77,7 @@ final class SpreadTest {
 
     run(20, busy);
 
-    assertThat(busy.applyAsDouble(0) - busy.applyAsDouble(1)).isBetween(0.0, 0.25);
+    assertThat(busy.applyAsDouble(0) - busy.applyAsDouble(1)).isBetween(0.0, 0.06);
     assertThat(run(300, busy)).isZero();
   }
 
