@@ -90,9 +90,11 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Redundancy against retries](redundancy.md) | The timing and number of copies: [links-unlike-the-usual-one](links-unlike-the-usual-one.md). Unwatched history goes once: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Bulk traffic paces itself by delay](pacing.md) | Pulls, and pushing into an outage: [one-way-to-send-history](one-way-to-send-history.md). The pace was not what stalled a failover: [failover-storm](failover-storm.md). What counts as a queue: [pacing-by-timed-frames](pacing-by-timed-frames.md). |
 | [Links unlike the usual one](links-unlike-the-usual-one.md) | Filling holes from kept pushes: [one-way-to-send-history](one-way-to-send-history.md). |
+| [A link's first stalls](a-links-first-stalls.md) | |
 | [A link that keystrokes alone fill](a-full-link.md) | |
 | [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Backfill in bundles of packs](bundles.md) | |
+| [What bounds a backfill](what-bounds-a-backfill.md) | |
 | [A leader with 199 peers](many-peers.md) | Repeating the last push: [one-way-to-send-history](one-way-to-send-history.md). The leader as the limit: [largest-domain](largest-domain.md). |
 | [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |
 | [When a host has lost history](lost-history.md) | |
@@ -107,10 +109,12 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A signed directory](a-signed-directory.md) | |
 | [Sealing frames between domains](sealed-frames.md) | |
 | [One signature a round](one-signature-a-round.md) | Waiting for the round: [signing-at-once](signing-at-once.md). |
-| [Signing at once](signing-at-once.md) | |
+| [Signing at once](signing-at-once.md) | In a crowd: the next entry. |
+| [A crowd's signatures](a-crowds-signatures.md) | |
 | [Checking less: once for a domain, or tags for authors](authors-tags.md) | Both were then built: the next two entries. |
 | [What following costs, and checking once](checking-once.md) | |
 | [Tags for authors, and tables for each key](tags-and-tables.md) | |
+| [An average domain again](an-average-domain-again.md) | |
 | [When to check followed history](checking-followed-history.md) | |
 | [Dishonest peers](dishonest-peers.md) | |
 | [A host's word for a root](a-hosts-word-for-a-root.md) | |

@@ -98,7 +98,7 @@ All 30 domains were not run.
 | 490a076e | 3,060 | 0.79 | 0.49 | 166, 358 |
 | A busy domain signs one conversation's keystrokes at most every 10 ms | 4,030 | 0.88 | 0.54 | 132, 251 |
 
-**Both miss 150 ms.** The host's one core is full, with 2,200-2,800 checks a second, and clients gather. The second is `benchmarks/variants/unfinished/crowd-submissions.patch`.
+**Both miss 150 ms.** The host's one core is full, with 2,200-2,800 checks a second, and clients gather. The second was [later rebuilt to go by rate](a-crowds-signatures.md).
 In the simulation it made 28 signatures of 80. Here the host still checked 0.7 for each delta, as before, so the better times are not shown to be its doing. Most authors were stand-ins, which seem not to have counted as busy.
 
 ## What stands in the way
