@@ -8,7 +8,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * <p>These add up to an update's deadline. One that crosses the relay waits only for turns and for
  * its two rounds: about 20 ms. A local one also waits for a tunnel and its write: about 50. One for
- * an audience of thousands waits about 90. See journal/one-scheduler.md.
+ * an audience of thousands waits 70 to 150. See journal/one-scheduler.md.
  */
 public enum Slack {
   /** From the start of one turn of a loop to the next, so that nobody has to wake it. */
@@ -29,8 +29,8 @@ public enum Slack {
   /** The same for any update to hundreds of viewers on one node. */
   CROWD_WRITE(15),
 
-  /** The same for over a thousand. */
-  AUDIENCE_WRITE(60);
+  /** The same for over a thousand. A thread that has fewer than 1,750 of them waits less. */
+  AUDIENCE_WRITE(125);
 
   private final long mostNanos;
 

@@ -37,7 +37,7 @@ public final class Gateway {
     this.loop = loop;
     this.routes = new Routes(this, settings, loop);
     this.heartbeats = new Heartbeats(loop, routes::isAllStuck);
-    this.outflow = new Outflow(loop, heartbeats);
+    this.outflow = new Outflow(loop, heartbeats, settings.socketThreads());
     this.connections = new Connections(loop, settings, heartbeats);
     this.standbys = new Standbys(loop, connections::add);
     this.nodes = NodeList.of(settings, List.of());

@@ -24,11 +24,15 @@ final class Outflow {
   /** With more than this on one node, the domain has thousands. */
   private static final int AUDIENCE = 1000;
 
+  /** An audience waits three times as long as its writes take, and so leaves its thread room. */
+  private static final long AUDIENCE_NANOS_EACH = 72_000;
+
   /** Those that fall due within this time share a wake-up. */
   private static final long GRAIN_NANOS = 3 * MILLI;
 
   private final Loop loop;
   private final Heartbeats heartbeats;
+  private final int threads;
   private final Line urgent;
   private final Line local;
   private final Line crowd;
@@ -58,7 +62,9 @@ final class Outflow {
     }
   }
 
-  Outflow(Loop loop, Heartbeats heartbeats) {
+  /** The node has so many {@code threads} for clients. */
+  Outflow(Loop loop, Heartbeats heartbeats, int threads) {
+    this.threads = Math.max(1, threads);
     this.loop = loop;
     this.heartbeats = heartbeats;
     this.urgent = new Line("client_write", Rank.URGENT, null);
@@ -78,7 +84,11 @@ final class Outflow {
 
   /** For what goes to so many viewers on this node, who make a crowd. */
   void writeWithCrowd(Place place, int viewers) {
-    (viewers > AUDIENCE ? audience : crowd).add(place);
+    if (viewers > AUDIENCE) {
+      audience.add(place, AUDIENCE_NANOS_EACH * viewers / threads);
+    } else {
+      crowd.add(place);
+    }
   }
 
   boolean isAtLeisure(Place place) {
@@ -105,12 +115,16 @@ final class Outflow {
     }
 
     void add(Place place) {
+      add(place, Long.MAX_VALUE);
+    }
+
+    void add(Place place, long mostNanos) {
       Line present = place.line;
       if (present != null && (equals(present) || present.rank.compareTo(rank) < 0)) {
         return;
       }
       long now = loop.nanos();
-      long wait = slack == null ? 0 : loop.slackNanos(slack);
+      long wait = slack == null ? 0 : Math.min(mostNanos, loop.slackNanos(slack));
       if (present != null && present.rank == rank && place.dueNanos - now <= wait) {
         return;
       }

@@ -72,6 +72,17 @@ final class OutflowTest {
   }
 
   @Test
+  void aSmallerAudienceWaitsLess() {
+    makeBusy();
+    outflow.writeWithCrowd(connections.getFirst().place, 1100);
+
+    scheduler.runFor(ofMillis(70));
+    assertThat(waiting()).isOne();
+    scheduler.runFor(ofMillis(15));
+    assertThat(waiting()).isZero();
+  }
+
+  @Test
   void anUrgentUpdateTakesAWaitingOneAlong() {
     makeBusy();
     outflow.writeAtLeisure(connections.getFirst().place);
