@@ -40,7 +40,7 @@ final class ClientWatch implements ClientListener {
   /** For each open conversation, the version that the next update must follow. */
   private final Map<String, Long> positions = new HashMap<>();
 
-  /** The version that the last Open of each conversation resumed from, if it did. */
+  /** The version from which an unanswered Open of each conversation resumed, if one did. */
   private final Map<String, Long> resumes = new HashMap<>();
 
   /** A departure that was known to be refused by the first Open is no ground for closing it. */
@@ -68,12 +68,12 @@ final class ClientWatch implements ClientListener {
       }
       case OPEN -> {
         String id = message.getOpen().getConversation();
-        floors.putIfAbsent(id, checker.history(id).shown(domain));
+        boolean first = floors.putIfAbsent(id, checker.history(id).shown(domain)) == null;
         openedNanos.putIfAbsent(id, checker.nanos());
-        if (message.getOpen().getHash().isEmpty()) {
-          resumes.remove(id);
-        } else {
+        if (!message.getOpen().getHash().isEmpty()) {
           resumes.put(id, message.getOpen().getVersion());
+        } else if (first) {
+          resumes.remove(id); // Otherwise the answer to the earlier Open may cross this one.
         }
         refusedBeforeOpen.computeIfAbsent(id, _ -> Set.copyOf(checker.history(id).toldRefused()));
       }
