@@ -38,6 +38,13 @@ final class Scrubber {
   private long cleaned;
 
   private long cleanedIndex;
+
+  /**
+   * The same for the one whose log is being deleted. Later scrubs must not keep moving that aim.
+   */
+  private long finishing;
+
+  private long finishingIndex;
   private long done;
   private boolean cleaning;
   private long cleaningNanos;
@@ -58,7 +65,11 @@ final class Scrubber {
 
   ScrubNumber progress() {
     String why = cleaning ? "it is rewriting its store and index" : obstacle;
-    return ScrubNumber.newBuilder().setNumber(done).setObstacle(why).build();
+    return ScrubNumber.newBuilder()
+        .setNumber(done)
+        .setObstacle(why)
+        .setCleaningNanos(cleaningNanos)
+        .build();
   }
 
   /** How long the store and the index took last time. */
@@ -71,14 +82,19 @@ final class Scrubber {
     // A root that has gone back gives out numbers again.
     done = Math.max(scrubs.getFinished(), done > scrubs.getBegun() ? 0 : done);
     cleaned = Math.max(done, cleaned > scrubs.getBegun() ? 0 : cleaned);
+    if (finishing <= done || finishing > cleaned) {
+      finishing = cleaned;
+      finishingIndex = cleanedIndex;
+    }
     if (done >= scrubs.getBegun()) {
       return;
     }
     look.after(LOOK_NANOS);
     if (!cleaning && cleaned < scrubs.getBegun() && !ledger.isShedding()) {
       clean(scrubs);
-    } else if (cleaned > done) {
-      finish(cleaned);
+    }
+    if (finishing > done) {
+      finish(finishing);
     }
   }
 
@@ -166,7 +182,7 @@ final class Scrubber {
   }
 
   private void finish(long number) {
-    if (!parts.environment().log().forgetThrough(cleanedIndex)) {
+    if (!parts.environment().log().forgetThrough(finishingIndex)) {
       obstacle = "its log goes once the shard's other copies have all of it";
       if (ledger.appliedIndex() == ledger.cache().settledIndex()) {
         parts.leadership().send(Stored.write(List.of())); // The next file needs an entry.

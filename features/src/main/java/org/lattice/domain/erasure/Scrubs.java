@@ -65,6 +65,9 @@ public final class Scrubs implements Ledger.Listener {
 
   private long begun;
 
+  /** The longest that a copy's store and index took, when this one last asked. */
+  private long slowestNanos;
+
   /** The last that every copy has done, and what the next waits for. */
   public record Progress(long begun, long finished, List<String> obstacles) {}
 
@@ -139,6 +142,8 @@ public final class Scrubs implements Ledger.Listener {
 
   private Progress judge(ScrubRow scrubs, ShardMap asked, Map<String, ScrubNumber> copies) {
     List<String> obstacles = unseatedCopies(asked);
+    slowestNanos =
+        copies.values().stream().mapToLong(ScrubNumber::getCleaningNanos).max().orElse(0);
     long least = obstacles.isEmpty() ? scrubs.getBegun() : 0;
     for (Map.Entry<String, ScrubNumber> copy : copies.entrySet()) {
       ScrubNumber told = copy.getValue();
@@ -221,7 +226,8 @@ public final class Scrubs implements Ledger.Listener {
 
   private void wanted(long number) {
     ScrubRow now = ledger.erasures().scrubs();
-    long gap = Math.clamp(REST * scrubber.cleaningNanos(), LEAST_GAP_NANOS, LONGEST_GAP_NANOS);
+    long took = Math.max(slowestNanos, scrubber.cleaningNanos());
+    long gap = Math.clamp(REST * took, LEAST_GAP_NANOS, LONGEST_GAP_NANOS);
     if (number > now.getBegun()
         && loop.nanos() - begunNanos >= gap
         && parts.leadership().leader() != null) {
