@@ -167,14 +167,15 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [What a keystroke waits for at 58,000 a second](waiting-for-a-core.md) | |
 | [The load tool's clients beside their nodes](clients-beside-nodes.md) | |
 | [One domain on several relay shards](a-domain-on-several-shards.md) | |
+| [The large domain's CPU](the-large-domains-cpu.md) | |
 | [One scheduler for each loop](one-scheduler.md) | |
 | [Calls that hold the loop](calls-that-hold-the-loop.md) | |
 | [Stalls that come in step](stalls-in-step.md) | |
 | [One fair queue](one-fair-queue.md) | |
 | [One budget of bytes](one-budget-of-bytes.md) | |
-| [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). |
+| [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). The compiler from four cores on: [the-large-domains-cpu](the-large-domains-cpu.md). |
 | [One budget for a node, however many shards it has](one-budget-for-a-node.md) | |
-| [The cores and memory that a node finds](what-a-node-finds.md) | The heap's growth: [heaps-that-grow](heaps-that-grow.md). Compiling sooner: [one-core-tail](one-core-tail.md). |
+| [The cores and memory that a node finds](what-a-node-finds.md) | The heap's growth: [heaps-that-grow](heaps-that-grow.md). Compiling sooner: [one-core-tail](one-core-tail.md). One compiler for every size, and small pages: [the-large-domains-cpu](the-large-domains-cpu.md). |
 | [Heaps that grow under load](heaps-that-grow.md) | |
 | [What sets the p99 on one-core machines](one-core-tail.md) | |
 | [Two copies of zstd](two-copies-of-zstd.md) | |
