@@ -36,7 +36,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [More than three nodes: the map, moves and placing](moving-seats.md) | |
 | [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |
-| [A node at half speed](a-node-at-half-speed.md) | |
+| [A node at half speed](a-node-at-half-speed.md) | Its clients now leave gently, and any robbed node may hand over: [handing-over-warm](handing-over-warm.md). |
 | [A hosted shard's new leader carries on](hosted-failover.md) | |
 | [One link for each peer, and several hosted shards behind it](inner-link.md) | The window and the pulls: [shards-past-their-capacity](shards-past-their-capacity.md). |
 | [Several homes: dividing the peers among shards](several-homes.md) | |
@@ -144,7 +144,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A new leader's first second](a-new-leaders-first-second.md) | Sending kept pushes again: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | A second socket was built after all: [standby-sockets](standby-sockets.md). |
 | [Standby sockets, and resuming the idle last](standby-sockets.md) | |
-| [Losing a node at full size](losing-a-node-at-full-size.md) | |
+| [Losing a node at full size](losing-a-node-at-full-size.md) | Cold code, and the wait for hosted shards: [handing-over-warm](handing-over-warm.md). |
+| [Handing over warm](handing-over-warm.md) | |
 | [Why others wait when readers arrive](arrivals-on-one-machine.md) | |
 
 ## A node's time and memory
