@@ -174,9 +174,9 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Stalls that come in step](stalls-in-step.md) | |
 | [One fair queue](one-fair-queue.md) | |
 | [One budget of bytes](one-budget-of-bytes.md) | |
-| [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). The compiler from four cores on: [the-large-domains-cpu](the-large-domains-cpu.md). |
+| [A concurrent collector, and a smaller compiler](collector-and-compiler.md) | The compiler's priority: [crowds-restarts-and-headroom](crowds-restarts-and-headroom.md). Fixed cores and heap: [what-a-node-finds](what-a-node-finds.md). |
 | [One budget for a node, however many shards it has](one-budget-for-a-node.md) | |
-| [The cores and memory that a node finds](what-a-node-finds.md) | The heap's growth: [heaps-that-grow](heaps-that-grow.md). Compiling sooner: [one-core-tail](one-core-tail.md). One compiler for every size, and small pages: [the-large-domains-cpu](the-large-domains-cpu.md). |
+| [The cores and memory that a node finds](what-a-node-finds.md) | The heap's growth: [heaps-that-grow](heaps-that-grow.md). Compiling sooner: [one-core-tail](one-core-tail.md). Small pages: [the-large-domains-cpu](the-large-domains-cpu.md). |
 | [Heaps that grow under load](heaps-that-grow.md) | |
 | [What sets the p99 on one-core machines](one-core-tail.md) | |
 | [Two copies of zstd](two-copies-of-zstd.md) | |

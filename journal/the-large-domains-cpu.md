@@ -3,7 +3,7 @@
 ## The problem
 
 [At full size](full-size-after-redesigns.md) the twelve nodes used 24 cores, against a goal of 18. What is spare is also what carries a node through a spell in which its host takes half of its cores.
-**The goal is missed.** By their parts, the changes below should save about two cores. No run of this entry had them all.
+**The goal is missed.** By their parts, the changes below should save about a core, and a switch that is off one more. No run of this entry had them all.
 
 ## Where it goes
 
@@ -37,13 +37,13 @@ So we looked for what makes every miss and every call cheaper, before any one fu
 | Change | By itself | How we know |
 |---|---|---|
 | [The heap in huge pages](#huge-pages) | 5-9% of the loops' time on one host, and 0-5% at full size | Switched within two runs |
-| [The usual compiler from four cores on](#the-compiler) | 12% of the socket threads' time outside the kernel | Half of the nodes of one full-size run |
+| [The JVM's usual compiler](#the-compiler), which is off by default | 12% of the socket threads' time outside the kernel | Half of the nodes of one full-size run |
 | Siblings' sockets are looked at once a millisecond, not before each task | 2.6%. Only a shard's own siblings now count, which takes much of the same. | Its share of the profile |
 | Rough alarms share one timer for each 50 ms | 1% at most | The same. Not timed afterwards. |
 | Traces skip the deltas that they do not follow | 1% at most, and only under the load tool | The same |
 | Edits' waits are read only at sessions that write | 0.3%, which was one task on every loop each second | The same |
 
-**The twelve nodes on one machine were not timed,** so the goal of 2,500 actions a CPU-second, from 1,550, is open. These gains could not reach it, and that command's 25 s of warm-up would show the compiler's cost and little of its gain.
+**The twelve nodes on one machine were not timed,** so the goal of 2,500 actions a CPU-second, from 1,550, is open. These gains could not reach it.
 Six nodes on 14 cores, at 14,300 keystrokes/s and before these changes but for the compiler on half of them, had 1,890 while they were profiled, and 2,060 later.
 
 ### Huge pages
@@ -80,7 +80,10 @@ Machines differ, so the socket threads' time in the kernel is the yardstick:
 | In `peak` | 0.01-0.03 | 0.03-0.11 |
 
 The loops have unequal shards, and cannot be compared so. The compiler runs at nice 10, and the nodes' own threads were no dearer in those first 20 s.
-Nodes with fewer than four cores keep the small limits. We did not find out which of the four options matters.
+We did not find out which of the four options matters.
+
+So we made it the default from four cores on, **and that was wrong.** `giant.json --node-cores 5 --typists 12` fills its nodes within 25 s of their first load. Its p99 was then 1,216 ms where it had been about 260, and the compilers took 2.9 of 15 cores all through `peak`.
+That build had other changes too, and we did not isolate this one. But [the same had been seen before](a-keystrokes-budget.md#series-c), and a node that restarts under load is in that position. It is now the switch `full-compiler.options`.
 
 ## The audience
 

@@ -46,7 +46,7 @@ class LauncherTest {
                 .collect(joining(" ")));
     Path lib = Files.createDirectory(home.resolve("lib"));
     new JarOutputStream(Files.newOutputStream(lib.resolve("lattice-cli-0.jar")), manifest).close();
-    for (String name : List.of("server.options", "node.options", "four-cores.options")) {
+    for (String name : List.of("server.options", "node.options")) {
       Files.write(
           lib.resolve(name), Resources.toByteArray(Resources.getResource(Layout.class, name)));
     }
@@ -80,24 +80,6 @@ class LauncherTest {
   })
   void aNodeFitsItsMemoryOrRefusesToStart(String options, long firstHeapMib, String cause)
       throws Exception {
-    assertThat(startNode(options + " -Xlog:gc+init"))
-        .contains("Initial Capacity: " + firstHeapMib + "M")
-        .containsPattern("lattice: .*" + cause);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "-XX:ActiveProcessorCount=3, false",
-    "-XX:ActiveProcessorCount=4, true",
-    "-XX:ActiveProcessorCount=16, true",
-    "-XX:ActiveProcessorCount=4 -XX:-DoEscapeAnalysis, false"
-  })
-  void onlyANodeWithFourCoresHasTheWholeCompiler(String options, String analyses) throws Exception {
-    assertThat(startNode(options + " -XX:+PrintFlagsFinal"))
-        .containsPattern(" DoEscapeAnalysis += " + analyses);
-  }
-
-  private String startNode(String options) throws Exception {
     // Without keys, a node that has the memory ends at its next step.
     Files.writeString(
         home.resolve("node.toml"),
@@ -109,8 +91,10 @@ class LauncherTest {
         tls = false
         nodes = [{ url = "http://127.0.0.1:2", address = "127.0.0.1:3" }]
         """);
-    String all = options + " -XX:-AlwaysPreTouch";
-    return shell("LATTICE_JAVA_OPTS='" + all + "' bin/lattice node node.toml").fails();
+    String all = options + " -XX:-AlwaysPreTouch -Xlog:gc+init";
+    assertThat(shell("LATTICE_JAVA_OPTS='" + all + "' bin/lattice node node.toml").fails())
+        .contains("Initial Capacity: " + firstHeapMib + "M")
+        .containsPattern("lattice: .*" + cause);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
-import com.google.common.primitives.Ints;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +17,6 @@ public final class JvmOptions {
       List.of(
           "lattice.web", "java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
 
-  private static final String CORES = "-XX:ActiveProcessorCount=";
   private static final int ROOMY_HEAP_MIB = 1024;
   private static final int LEAST_HEAP_MIB = 256;
 
@@ -28,7 +26,7 @@ public final class JvmOptions {
    * What a node needs to behave as on a machine of its own with so many cores, and 4 GiB for each.
    */
   public static List<String> confinedTo(int cores) {
-    return List.of(CORES + cores, "-XX:MaxRAM=" + 4 * cores + "g");
+    return List.of("-XX:ActiveProcessorCount=" + cores, "-XX:MaxRAM=" + 4 * cores + "g");
   }
 
   /** What nodes need when this many share the machine, all of which each would take for its own. */
@@ -71,27 +69,15 @@ public final class JvmOptions {
 
   /** The kind is "node" or "relay". */
   static List<String> forServer(String kind, List<String> extra) {
-    List<String> given = new ArrayList<>(extra);
-    given.addAll(
+    List<String> options = new ArrayList<>(read("server"));
+    options.addAll(read(kind));
+    options.addAll(inherited());
+    options.addAll(extra);
+    options.addAll(
         Splitter.on(' ')
             .omitEmptyStrings()
             .splitToList(System.getenv().getOrDefault("LATTICE_JAVA_OPTS", "")));
-    List<String> options = new ArrayList<>(read("server"));
-    options.addAll(read(kind));
-    if (kind.equals("node") && coresWith(given) >= 4) {
-      options.addAll(read("four-cores"));
-    }
-    options.addAll(inherited());
-    options.addAll(given);
     return options;
-  }
-
-  private static int coresWith(List<String> options) {
-    return options.reversed().stream()
-        .filter(option -> option.startsWith(CORES))
-        .findFirst()
-        .map(option -> Ints.tryParse(option.substring(CORES.length())))
-        .orElse(Runtime.getRuntime().availableProcessors());
   }
 
   private static List<String> read(String name) {

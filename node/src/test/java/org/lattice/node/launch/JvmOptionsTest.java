@@ -27,12 +27,6 @@ class JvmOptionsTest {
     assertThat(chosen("ActiveProcessorCount", JvmOptions.sharing(3))).isEqualTo("1");
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, false", "3, false", "4, true"})
-  void onlyANodeWithFourCoresHasTheWholeCompiler(int cores, String analyses) throws Exception {
-    assertThat(chosen("DoEscapeAnalysis", JvmOptions.confinedTo(cores))).isEqualTo(analyses);
-  }
-
   /** What a JVM with a node's options settles on. */
   private static String chosen(String flag, List<String> extra) throws Exception {
     List<String> command = new ArrayList<>();
