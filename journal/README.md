@@ -80,7 +80,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 |---|---|
 | [One way to send history](one-way-to-send-history.md) | |
 | [Sending by interest](sending-by-interest.md) | |
-| [Credit, and gathering under pressure](credit-and-pressure.md) | Its last guess: [the-first-seconds-of-a-surge](the-first-seconds-of-a-surge.md). |
+| [Credit, and gathering under pressure](credit-and-pressure.md) | Its last guess: [the-first-seconds-of-a-surge](the-first-seconds-of-a-surge.md). When to gather: [gathering-in-proportion](gathering-in-proportion.md). |
+| [Gathering in proportion to the queue](gathering-in-proportion.md) | |
 | [Pacing, by the frames that time the queue](pacing-by-timed-frames.md) | What counts as a queue, and pacing a crowd: [what-passes-for-a-queue](what-passes-for-a-queue.md). |
 | [What passes for a queue](what-passes-for-a-queue.md) | When a crowd leaves the pace, and what counts as typing: [a-crowd-on-cold-nodes](a-crowd-on-cold-nodes.md). |
 | [A crowd on cold nodes](a-crowd-on-cold-nodes.md) | |
