@@ -18,7 +18,7 @@ A link of which nothing has been reported for 10 s now counts as one that may st
 | **After** | 1 | 0.6, 1.7 s | 0 |
 
 We had expected it to cost a thin link's first paste. In the model the longest queue at 1, 2 and 10 Mbit/s was the same to the millisecond, since a real queue soon rises three times in a row.
-`PacerTest.theFirstStallsAfterALullAreSeldomTakenForAQueue` fails on the old rule.
+`PacerTest.theFirstStallsAfterALullAreSeldomTakenForAQueue` fails on the old rule. The system test then passed three times of three on a busy machine.
 
 ## Two tests that had been loosened
 

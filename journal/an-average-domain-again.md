@@ -35,3 +35,17 @@ The rows were grouped by hand from a tree of stacks, so the smaller ones are rou
 | Cheaper watching for a slow machine | 1%, most of it opening a file 20 times a second. Not done. |
 
 **So nothing was removed, and the goal is missed.** The floor of 0.9 ms had counted on tags. With signatures and a hundred rounds a second it is [about 1.3](checking-once.md#measuring-it), and an average domain is at 2.4 times that.
+
+## Where the federation's goals stand
+
+| Load | Goal | Last measured | Its floor, and what stands in the way |
+|---|---|---|---|
+| `federation.json`, each group's p99, and those who never left | 150; 200 ms | Not run for this entry. An average domain alone had 110. | 95, for the relay. At [the baseline](full-size-baseline.md#the-federations-peak), machines that lost their cores. |
+| Its CPU a keystroke | 3 ms | **Missed:** 3.15 for an average domain, without TLS or the incident | About 1.3: see above |
+| `backfill.json`, catching up | 150 s | **Met:** 92 s | [About 60](what-bounds-a-backfill.md#the-limit), within the link's budget |
+| Its live typists; returning ones | 150 ms; 1 s | **Missed:** 364 ms; 3.0 s | The host's one loop needs [3 s for the held deltas](what-bounds-a-backfill.md#the-first-four-seconds). After that, 151 ms. |
+| An open in it | 1 s | **Missed:** 1.1 s, before [the last change](what-bounds-a-backfill.md#an-open) | About 0.3 s, for a handshake and a want. It meets the same full loop. |
+| `hot.json`; with pages | 135; 150 ms | [125; 129](checking-once.md#the-crowd-as-it-is), with two real domains, and not run again | |
+| `hot.json` at four times the rate | 150 ms | **Met in one run of three:** 148-177 | [A one-core host that is three quarters full](a-crowds-signatures.md#what-stands-in-the-way) |
+| `stale.json` | No slower than 0.5.0, and 150 ms | **Not shown.** Its one run caught up in 5 s, with live typists at 440-500 ms, on a machine with three times more work than cores. 0.5.0 was not run beside it. | |
+| `own/stale-400k.json` | The same | Not run | |
