@@ -91,8 +91,6 @@ final class HostStates {
     return steady != null && steady - nanos <= 0 && !isInDoubt(host);
   }
 
-  /** The hosts of which nothing was missing at some time since this node started. */
-
   /** Whether it was in this era. An override may lose what had arrived, while the node runs on. */
   boolean wasSteadyIn(String host, int era) {
     return Objects.equals(steadyEras.get(host), era);
