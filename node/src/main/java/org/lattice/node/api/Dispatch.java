@@ -3,7 +3,6 @@ package org.lattice.node.api;
 import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +30,6 @@ final class Dispatch {
   private final ShardLoops loops;
   private final EventStream.Inboxes inboxes;
   private final Call.Server root;
-  private final Waves waves;
 
   /** Each is made and used on its shard's loop. */
   private final Map<Integer, Call.Server> servers = new ConcurrentHashMap<>();
@@ -40,17 +38,10 @@ final class Dispatch {
     this.loops = new ShardLoops(shards);
     this.inboxes = new EventStream.Inboxes(shards.gateways());
     this.root = Call.Server.of(shards.root(), bearers, inboxes);
-    this.waves = new Waves(root.loop());
     servers.put(ShardMap.ROOT, root);
   }
 
   CompletableFuture<Response> serve(Errand errand) {
-    return errand.route().isPatient() && !errand.request().wasPassedOn()
-        ? waves.join(wave -> begin(errand, wave))
-        : begin(errand, OptionalInt.empty());
-  }
-
-  private CompletableFuture<Response> begin(Errand errand, OptionalInt wave) {
     if (errand.conversation() != null) {
       return pass(errand.conversation(), errand);
     }
@@ -62,8 +53,7 @@ final class Dispatch {
       return inboxes.admit(request.bearer(), root.loop());
     }
     if (errand.route().reads() && LISTS.contains(errand.route().path())) {
-      // A wave's lists share their messages only if one shard gathers them.
-      return gatherHere(errand, wave.orElseGet(request.bearer()::hashCode));
+      return gatherHere(errand);
     }
     requireCopy(ShardMap.ROOT);
     if (errand.route().creates() && loops.isSplit()) {
@@ -77,15 +67,16 @@ final class Dispatch {
   }
 
   /** Every page asks for these. The root's loop has every call to pass on, and is a home too. */
-  private CompletableFuture<Response> gatherHere(Errand errand, int lot) {
+  private CompletableFuture<Response> gatherHere(Errand errand) {
     List<Shards.Copy> copies =
         loops.shards().copies().stream().filter(copy -> copy.shard() != ShardMap.ROOT).toList();
     if (copies.isEmpty()) {
       return atRoot(errand);
     }
+    int chosen = Math.floorMod(errand.request().bearer().hashCode(), copies.size());
     return loops
         .at(
-            copies.get(Math.floorMod(lot, copies.size())).shard(),
+            copies.get(chosen).shard(),
             copy -> {
               Services services = copy.domain().services();
               if (services == null

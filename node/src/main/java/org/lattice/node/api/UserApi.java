@@ -27,7 +27,6 @@ public final class UserApi {
   static final URL DESCRIPTION = Resources.getResource(UserApi.class, "openapi.yaml");
 
   static final String CONVERSATION = "/v1/conversations/{host}/{name}";
-  private static final String READ_MARK = CONVERSATION + "/read";
   private static final String REFUSED_TEXT = "/v1/refused/{id}";
 
   /** Its token is in its path, and opens nothing else. */
@@ -46,11 +45,6 @@ public final class UserApi {
 
     boolean reads() {
       return method.equals("GET");
-    }
-
-    /** Whether it may wait a moment for company. */
-    boolean isPatient() {
-      return reads() || path.equals(READ_MARK);
     }
 
     /** Uploads have a bound of their own, since they may be slow. */
@@ -146,7 +140,7 @@ public final class UserApi {
             "deleted"),
         new Route("POST", CONVERSATION + "/erasure/messages", ErasureCalls::eraseMessages),
         new Route("GET", CONVERSATION + "/entry", InboxCalls::one),
-        new Route("PUT", READ_MARK, InboxCalls::markRead),
+        new Route("PUT", CONVERSATION + "/read", InboxCalls::markRead),
         new Route("GET", CONVERSATION + "/attention", AttentionCalls::read),
         new Route("PATCH", CONVERSATION + "/attention", AttentionCalls::choose),
         new Route(

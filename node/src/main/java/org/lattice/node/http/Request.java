@@ -192,10 +192,6 @@ public final class Request {
     return operator != null && hops > 0;
   }
 
-  public boolean wasPassedOn() {
-    return hops > 0;
-  }
-
   /** What the node that passed it on had worked out. See {@link NoCopyException}. */
   public List<String> findings() {
     return findings;
