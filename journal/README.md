@@ -72,7 +72,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Waits and retries that did not suit real networks](bugs/141-waits-retries-and-clocks.md) | |
 | [News that the page paces](news-that-the-page-paces.md) | |
 | [What a page costs](what-a-page-costs.md) | |
-| [Calls in waves](calls-in-waves.md) | |
+| [A page's hidden cost](a-pages-hidden-cost.md) | |
+| [Calls in waves, and a crowd of pages](calls-in-waves.md) | |
 
 ## Links and catching up
 

@@ -74,6 +74,7 @@ Presence could be renewed once for each node, in place of once for each conversa
 The giant like browsers then ran to its end, on 15d573e7, with 28.5 cores against 25.0 for plain clients. Its p99s were set by stolen CPU, and were 651 ms for `saved` against 299.
 Connecting took 268 s. For the last two minutes only one of the root's nodes had pages left, and took 55 a second. It still gathered lists on the root's loop, where a busy thread allows eight accounts at once.
 We had the root's nodes gather at another of their shards too, and took that back: a split changed which one, and a walk's later pages then repeated entries. On a node without the root a split can probably do the same. The walk should stay with its shard. Other domains' names still all pass the root's leader, and are the next thing to move, to the homes.
+[Both have since been done](a-pages-hidden-cost.md), and that entry corrects our guess about the split.
 
 ## A crowd
 
