@@ -16,12 +16,20 @@ import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
+import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Open;
+import org.lattice.protocol.proto.ClientProto.ServerFrame;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** What an editor would be sent about one conversation or about its inbox, for a program. */
 public final class EventSubscription {
-  /** Resuming from this is answered with DIVERGED. */
-  private static final ByteString NO_HISTORYS_HASH = ByteString.copyFrom(new byte[32]);
+  private static final ByteString DIVERGED =
+      ServerFrame.newBuilder()
+          .addMessages(
+              ServerMessage.newBuilder()
+                  .setClosed(Closed.newBuilder().setCause(Closed.Cause.DIVERGED)))
+          .build()
+          .toByteString();
 
   private final String token;
   private final ClientMessage request;
@@ -91,7 +99,11 @@ public final class EventSubscription {
       Loop loop, Function<ClientLink, ClientInput> door, LocalConnection.Listener listener) {
     LocalConnection connection = new LocalConnection(loop, listener);
     connection.open(door, token);
-    connection.tell(request.toBuilder());
+    if (request.hasOpen() && request.getOpen().getHash().isEmpty()) {
+      connection.send(DIVERGED);
+    } else {
+      connection.tell(request.toBuilder());
+    }
     return connection::hangUp;
   }
 
@@ -133,8 +145,9 @@ public final class EventSubscription {
         .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));
   }
 
+  /** It has no hash to resume from, and is never sent. */
   private static Open.Builder diverged() {
-    return Open.newBuilder().setHash(NO_HISTORYS_HASH);
+    return Open.newBuilder();
   }
 
   private static boolean isLost(Ledger ledger, Conversation document, EventId last) {

@@ -60,6 +60,30 @@ class RestoredStreamTest {
     }
   }
 
+  /** Told that they were removed, a program would not read the conversation again. */
+  @Test
+  void itDivergesForANewcomerToo(@TempDir Path dir) throws Exception {
+    try (var federation =
+        LocalFederation.start(LocalFederation.Options.of(dir, List.of("a.test")))) {
+      LocalDomain domain = federation.domain("a.test");
+      Program alice = Program.signUp(domain, "alice");
+      Program bob = Program.signUp(domain, "bob");
+      String first = alice.call("POST conversations", "{'name':'pad','text':'x'}").at("/message");
+      alice.call("DELETE " + PAD + "/messages/" + first + "?version=1").ok();
+      alice.call("PUT " + PAD + "/participants/" + bob.address(), "{'role':'reader'}").ok();
+      assertThat(bob.call("GET " + PAD + "?version=1").status()).isEqualTo(403);
+      var backup = new ByteArrayOutputStream();
+      domain.admin().backup(backup);
+      post(alice, 2, "lost");
+
+      restore(domain, backup.toByteArray());
+      post(alice, 1, "new");
+
+      assertThat(firstEvent(bob, "4")).isEqualTo(DIVERGED);
+      assertThat(firstEvent(bob, "5")).isEqualTo(DIVERGED);
+    }
+  }
+
   private static void restore(LocalDomain domain, byte[] backup) throws Exception {
     domain.nodes().forEach(node -> node.process().kill());
     for (LocalNode node : domain.nodes()) {
