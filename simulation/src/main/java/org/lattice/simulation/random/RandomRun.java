@@ -49,6 +49,7 @@ public final class RandomRun {
   private final Splits splits;
   private final Uploads uploads;
   private final Starvation starvation;
+  private final Erasures erasures;
   private final boolean checksInboxes;
   private final boolean readsAhead;
 
@@ -85,6 +86,8 @@ public final class RandomRun {
     SplittableRandom others = new SplittableRandom(Long.reverseBytes(seed));
     uploads = new Uploads(world, new Dice(others.split()));
     starvation = new Starvation(world, new Dice(others.split()));
+    erasures =
+        new Erasures(world, new Dice(new SplittableRandom(Long.rotateLeft(seed, 17)).split()));
     if (seed % SEEDS_PER_LATE_DIRECTORY == 0) {
       new LateDirectory(world, new Dice(others.split())).begin();
     }
@@ -159,6 +162,7 @@ public final class RandomRun {
       links.step();
       starvation.step();
       uploads.step(crowd.devices());
+      erasures.step(crowd.devices());
       secondRelay.step(world);
       upgrades.step(world, crowd.devices());
       splits.step(world, nemesis);
@@ -176,11 +180,12 @@ public final class RandomRun {
     links.heal();
     secondRelay.heal();
     splits.heal();
-    upgrades.heal(world);
+    upgrades.heal(world, erasures.erases());
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
     convergence.await(crowd::lag);
+    erasures.check();
     crowd.openAll();
     convergence.await(crowd::lag);
     if (checksInboxes) {

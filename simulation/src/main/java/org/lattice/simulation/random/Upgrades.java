@@ -78,14 +78,14 @@ final class Upgrades {
     node.process().execute(() -> finish(world, node));
   }
 
-  /** Domains that were left behind catch up only once they have finished. */
-  void heal(World world) {
-    if (unfinished && wishes) {
+  /** Domains that were left behind catch up, and erase, only once they have finished. */
+  void heal(World world, boolean erases) {
+    if (unfinished && (wishes || erases)) {
       for (SimulatedDomain domain : world.domains()) {
         SimulatedNode node = dice.pick(domain.nodes());
         node.process().execute(() -> finish(world, node));
       }
-      world.after(Duration.ofSeconds(5), () -> heal(world));
+      world.after(Duration.ofSeconds(5), () -> heal(world, erases));
     }
   }
 

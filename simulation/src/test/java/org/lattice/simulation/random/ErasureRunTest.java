@@ -30,7 +30,6 @@ import org.lattice.domain.shard.ShardKey;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 import org.lattice.simulation.Federation;
-import org.lattice.simulation.Observer;
 import org.lattice.simulation.SimulatedDomain;
 import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.Traces;
@@ -77,18 +76,11 @@ final class ErasureRunTest {
     Run(long seed) {
       dice = new Dice(new SplittableRandom(seed));
       federation = new Federation(seed, RandomRun.options(dice, settings -> settings), NAMES);
-      Checker unused = new Checker(federation, Trace.NONE);
-      federation.observe(
-          new Observer() {
-            @Override
-            public void restored(String domain) {
-              wentBack = true;
-            }
-          });
+
       world =
           new World(
               federation,
-              unused,
+              new Checker(federation, Trace.NONE),
               dice,
               new Tally(),
               line -> wentBack |= line.get().contains("old root"));
@@ -97,17 +89,14 @@ final class ErasureRunTest {
 
     void play() {
       NAMES.forEach(name -> federation.enrol(user(name)));
+      NAMES.forEach(name -> federation.enrol(visitor(name)));
       for (int i = 0; i < CONVERSATIONS; i++) {
         start(dice.pick(NAMES), "pad" + i);
       }
       federation.runFor(Duration.ofSeconds(5));
       splits.begin(world);
-      List<Fault> faults = new ArrayList<>(List.of(Fault.values()));
-      // These bring visitors, whom only the usual runs' checker can follow.
-      faults.removeAll(
-          List.of(
-              Fault.CHANGING_INTEREST, Fault.OVERLOAD, Fault.DELAYED_PASTE, Fault.DEPOSED_LEADER));
-      Nemesis nemesis = new Nemesis(world, new Strangers(federation), faults);
+
+      Nemesis nemesis = new Nemesis(world, new Strangers(federation), List.of(Fault.values()));
       for (int step = 0; step < STEPS; step++) {
         act();
         splits.step(world, nemesis);
@@ -129,6 +118,7 @@ final class ErasureRunTest {
       String id = host + "/" + name;
       OpenConversation open = federation.user(user(host)).create(name, secret(id), others);
       others.forEach(other -> open.edit(edit -> edit.setParticipant(other, Role.OWNER)));
+      NAMES.forEach(one -> open.edit(edit -> edit.setParticipant(visitor(one), Role.EDITOR)));
       ids.add(id);
       federation.await(
           "it is saved", () -> open.version() > 0 && open.document().unsavedOps() == 0);
@@ -174,7 +164,7 @@ final class ErasureRunTest {
       List<String> wrong = new ArrayList<>();
       for (String id : ids) {
         Map<String, ErasureState> told = listed(Names.hostOf(id), id);
-        if (told.isEmpty() ? confirmed.contains(id) && !wentBack : !asked.contains(id)) {
+        if (told.isEmpty() ? confirmed.contains(id) && !mayBeLost(id) : !asked.contains(id)) {
           wrong.add(id + " stands as " + told);
         }
         for (String name : NAMES) {
@@ -194,6 +184,10 @@ final class ErasureRunTest {
         }
       }
       return wrong;
+    }
+
+    private boolean mayBeLost(String id) {
+      return wentBack || world.checker().restores(Names.hostOf(id)) > 0;
     }
 
     private boolean has(String name, String id) {
@@ -234,6 +228,10 @@ final class ErasureRunTest {
 
     private static String user(String domain) {
       return "owner@" + domain;
+    }
+
+    private static String visitor(String domain) {
+      return "ann@" + domain;
     }
 
     private static String secret(String id) {
