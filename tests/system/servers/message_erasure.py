@@ -5,6 +5,7 @@ under a hold, one has left and runs the last release until the end, and one come
 
 Tags: long """
 
+import json
 import signal
 from pathlib import Path
 
@@ -124,6 +125,13 @@ def story(rig: Rig) -> str | None:
         return f"after the release and the upgrade: {listed()}"
     if found := "".join(on_disks(domain, secret) for domain in (gamma, delta, omega)):
         return f"the others say that they have erased: {found}"
+
+    lines = [json.loads(line) for line in delta.nodes[0].log().splitlines()
+             if line.startswith('{"audit"')]
+    events = [line["audit"] for line in lines if pad in line.values() or "person" in line]
+    if [event for event in dict.fromkeys(events) if event != "export"] != [
+            "hold_placed", "erased", "hold_released", "dropped"]:
+        return f"the audit log has {events}"
 
     restore(alpha, before, [LATTICE] * 3)
     for node in alpha.nodes:

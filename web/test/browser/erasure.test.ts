@@ -66,9 +66,9 @@ test("an author erases a message, which leaves every screen, and typing goes on"
   await bob.reads("Erased: 1 message.");
   await bob.button("Done").click();
 
+  await bob.composer.click();
   for (const person of [alice, bob])
     await expect.poll(() => person.texts()).toEqual(["The pool is full."]);
-  await bob.composer.click();
   await bob.type("Changed it.");
   await expect.poll(() => alice.texts()).toEqual(["The pool is full.", "Changed it."]);
 });

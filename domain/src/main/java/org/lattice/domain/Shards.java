@@ -290,7 +290,7 @@ public final class Shards {
             new Beside(shard, mesh, post),
             given.relays(),
             keyring,
-            machine.pushes(),
+            machine.pushes(), machine.erasureAudit(),
             given.spareCores(),
             given.index());
     boolean isRoot = shard == ShardMap.ROOT;

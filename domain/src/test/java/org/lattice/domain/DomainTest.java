@@ -1,5 +1,6 @@
 package org.lattice.domain;
 
+import org.lattice.domain.setup.ErasureAudit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,7 +63,7 @@ class DomainTest {
             new Alone(siblings, siblings, siblings),
             List.of(new NoRelay()),
             keyring,
-            (_, _) -> new CompletableFuture<>(),
+            (_, _) -> new CompletableFuture<>(), ErasureAudit.NONE,
             List.of(),
             new IndexMeans(ByteBuffersDirectory::new, idle, idle, idle, 0));
     new Domain(

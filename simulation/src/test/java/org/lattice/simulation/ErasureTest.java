@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import org.lattice.domain.program.RefusedTexts;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -154,6 +155,18 @@ final class ErasureTest extends ErasureStory {
     assertSettled();
     var _ = operate(B, records -> records.release(subject));
     awaitErased();
+  }
+
+  @Test
+  void aHoldKeepsRefusedTextFromItsAuthorToo() {
+    save(new Op.SetParticipant(BOB, Role.READER));
+    assertThat(answer(post(BOB, "refused", SECRET))).isEqualTo("forbidden");
+    assertThat(await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts()).hasSize(1);
+    hold(B, BOB);
+
+    var _ = await(erasure(ALICE).erase());
+    awaitStates(ERASED, KEPT, ERASED);
+    assertThat(await(new RefusedTexts(nodeOf(BOB).domain(), BOB).list()).texts()).isEmpty();
   }
 
   @Test

@@ -283,6 +283,7 @@ final class MessageErasureTest extends ErasureStory {
     if (hostHolds) {
       hold(A, PAD);
     }
+ ByteString backup = backUp(A);
     erase(ALICE, by(BOB));
     awaitStates(hostHolds ? KEPT : ERASED, ERASED, ERASED);
     save(new Op.SetParticipant(dan, Role.EDITOR));
@@ -295,6 +296,10 @@ final class MessageErasureTest extends ErasureStory {
     assertThat(listed()).containsEntry(D, ERASED);
     assertThat(traces(D)).isEmpty();
     assertThat(audit(D).document().hash()).isEqualTo(alice.hash());
+
+    federation.domain(A).restore(backup, SimulatedDomain.NODES);
+    federation.runFor(ofMinutes(1));
+    assertThat(listed()).containsEntry(D, ERASED);
   }
 
   @Test

@@ -109,7 +109,10 @@ public final class RefusedTexts {
             next[0],
             Keys.end(prefix),
             (key, value) -> {
-              boolean taken = taker.take(Stored.parse(KeptRow.parser(), value), numberOf(key));
+              KeptRow row = Stored.parse(KeptRow.parser(), value);
+              boolean taken =
+                  store.get(Keys.ERASURE.of(row.getConversation())) != null
+                      || taker.take(row, numberOf(key));
               next[0] = taken ? Keys.next(key) : key;
               return taken;
             });

@@ -30,7 +30,8 @@ final class Blankings {
   /** The rest are looked at again. */
   private static final int MOST_WAITING = 64;
 
-  private static final int FILES_PER_STEP = 1024;
+  private static final int MOST_WAITING_BYTES = 1 << 20;
+private static final int FILES_PER_STEP = 1024;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -40,8 +41,7 @@ final class Blankings {
   /** The first is being read. */
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
 
-  private record Reading(
-      long end,
+  private record Reading(long end, int bytes,
       Function<Conversation, @Nullable BlankingPass> begin,
       Consumer<BlankingPass> then) {}
 
@@ -66,14 +66,14 @@ final class Blankings {
   /**
    * Checks the history up to a version, and runs the pass that {@code begin} makes of the document,
    * if it makes one. It may do nothing, so the caller asks again while the ledger shows no effect.
-   */
+ *
+ * @param bytes of the notice that the two keep
+ */
   void read(
-      String conversation,
-      long end,
-      Function<Conversation, @Nullable BlankingPass> begin,
+      String conversation, long end, int bytes, Function<Conversation, @Nullable BlankingPass> begin,
       Consumer<BlankingPass> then) {
-    if (readings.size() < MOST_WAITING
-        && readings.putIfAbsent(conversation, new Reading(end, begin, then)) == null
+    if (readings.size() < MOST_WAITING && readings.values().stream().mapToLong(Reading::bytes).sum() < MOST_WAITING_BYTES
+        && readings.putIfAbsent(conversation, new Reading(end, bytes, begin, then)) == null
         && readings.size() == 1) {
       background.add(this::check, this::skip);
     }

@@ -25,6 +25,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 final class HostBlankings {
   private static final long FILES_MILLIS = 60_000;
+ private static final int LARGE_BYTES = 4 << 10;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -52,6 +53,13 @@ final class HostBlankings {
     }
     Supplier<BlankingNotice> signed = Suppliers.memoize(() -> signedPlan(conversation));
     boolean awaitsSome = false;
+    for (String member : ledger.conversation(conversation).members().domains()) {
+      // It came after the mark, and its receipt may have been lost to a restore.
+      if (!member.equals(ledger.domain()) && !row.containsHeard(member)) {
+        blankings.heard(conversation, row, member, ErasureState.PENDING);
+        awaitsSome = true;
+      }
+    }
     for (Map.Entry<String, ErasureState> member : row.getHeardMap().entrySet()) {
       ErasureState state = member.getValue();
       if (state == ErasureState.PENDING || state == ErasureState.ERASING) {
@@ -94,9 +102,7 @@ final class HostBlankings {
   private void read(
       String id, BlankingRow row, UnaryOperator<BlankingPass> kind, Consumer<BlankingPass> then) {
     blankings.read(
-        id,
-        row.getMark(),
-        document ->
+        id, row.getMark(), 0, document ->
             document.erased().mark() == row.getMark()
                 ? kind.apply(new BlankingPass(ledger.store(), id, document.erased(), row.getMark()))
                 : null,
@@ -130,6 +136,9 @@ final class HostBlankings {
           .setDropped(row.getStage() != BlankingRow.Stage.HIDDEN)
           .setReadable(ledger.conversation(conversation).members().readable(peer, row.getMark()));
       link.out().addHostWordsBuilder().setConversation(conversation).setBlanking(notice);
+ if (notice.getBlanking().getSerializedSize() > LARGE_BYTES) {
+ link.flush(); // Several could overfill a packet.
+ }
     }
   }
 

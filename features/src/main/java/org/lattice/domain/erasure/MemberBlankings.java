@@ -100,9 +100,7 @@ final class MemberBlankings {
         && link.grants(1)
         && isSigned(link, notice)) {
       long end = Math.min(row.getMark(), copy.version());
-      blankings.read(
-          id,
-          end,
+      blankings.read(id, end, notice.getSerializedSize(),
           document -> passFor(document, notice, end),
           pass -> drop(link, id, notice, end, pass));
     }

@@ -1,5 +1,6 @@
 package org.lattice.domain.ledger;
 
+import org.lattice.domain.setup.ErasureAudit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -41,11 +42,20 @@ public final class Erasures {
   private final String domain;
   private final Store store;
   private final Hallmarks hallmarks;
+ private ErasureAudit audit = ErasureAudit.NONE;
 
   Erasures(String domain, Store store, Hallmarks hallmarks) {
     this.domain = domain;
     this.store = store;
     this.hallmarks = hallmarks;
+  }
+
+  public void auditBy(ErasureAudit listener) {
+    audit = listener;
+  }
+
+  void audit(ConversationCopy copy, boolean dropped, long mark, String by) {
+    audit.record(new ErasureAudit.Step(copy.id(), dropped, mark, by));
   }
 
   public @Nullable ErasureRow of(String conversation) {

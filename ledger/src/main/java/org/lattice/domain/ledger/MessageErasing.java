@@ -50,6 +50,7 @@ final class MessageErasing {
       row.putHeard(ledger.domain(), ErasureState.PENDING);
     }
     store(row, new Store.Batch());
+ ledger.erasures().audit(copy, false, mark, "");
   }
 
   /** The copy has lost versions. What is left is of a history that never came to the mark. */
@@ -106,6 +107,10 @@ final class MessageErasing {
     byte[] key = Keys.BLANKING_JOB.of(copy.id());
     BlankingJob earlier =
         Stored.parse(BlankingJob.parser(), requireNonNullElse(store.get(key), Keys.NOTHING));
+    if (earlier.getEnd() < BlankingPass.erasedBy(earlier.getBlanking()).mark()
+        && !earlier.getBlanking().equals(drop.getJob().getBlanking())) {
+      return; // Some nodes may have gone by a host's list, which the next need not include.
+    }
     BlankingJob.Builder job = drop.getJob().toBuilder().addAllUploads(earlier.getUploadsList());
     for (String digest : drop.getFilesList()) {
       dropFile(digest, drop, job, rows);
@@ -118,7 +123,10 @@ final class MessageErasing {
       copy.hostsWordThrough = end; // It cannot check what its host has had it make blank.
       copy.hash = drop.getEndHash().isEmpty() ? copy.hash : drop.getEndHash();
     }
-    long scrub = ledger.erasures().scrubs().getBegun() + 1;
+    if (row.getStage() == BlankingRow.Stage.HIDDEN) {
+ ledger.erasures().audit(copy, true, row.getMark(), "");
+}
+long scrub = ledger.erasures().scrubs().getBegun() + 1;
     row.setStage(BlankingRow.Stage.DROPPED).setScrub(scrub).clearWaitsSinceMs();
     rows.put(key, job.build().toByteArray()).put(Keys.SCRUB_WANTED.of(), Longs.toByteArray(scrub));
   }

@@ -1,5 +1,6 @@
 package org.lattice.node.admin;
 
+import org.lattice.node.http.AuditLog;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -44,13 +45,13 @@ final class RecordCalls {
   CompletableFuture<Response> hold(Request request) {
     String note = requireNonNullElse(request.optional("note"), "");
     int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
-    return records(request).hold(subject(request), note, days).thenApply(_ -> Response.empty(204));
+    return records(request).hold(subject(request), note, days).thenApply(_ -> changed(request, AuditLog.Event.HOLD_PLACED));
   }
 
   CompletableFuture<Response> release(Request request) {
     return records(request)
         .release(subject(request))
-        .thenApply(was -> removed(was, "There is no such hold."));
+        .thenApply(was -> removed(was, "There is no such hold.", request, AuditLog.Event.HOLD_RELEASED));
   }
 
   CompletableFuture<Response> periods(Request request) {
@@ -69,13 +70,13 @@ final class RecordCalls {
 
   CompletableFuture<Response> setPeriod(Request request) {
     int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
-    return records(request).setPeriod(subject(request), days).thenApply(_ -> Response.empty(204));
+    return records(request).setPeriod(subject(request), days).thenApply(_ -> changed(request, AuditLog.Event.RETENTION_SET));
   }
 
   CompletableFuture<Response> removePeriod(Request request) {
     return records(request)
         .removePeriod(subject(request))
-        .thenApply(was -> removed(was, "There is no such period."));
+        .thenApply(was -> removed(was, "There is no such period.", request, AuditLog.Event.RETENTION_REMOVED));
   }
 
   CompletableFuture<Response> erasures(Request request) {
@@ -173,10 +174,22 @@ final class RecordCalls {
         row.getTimeMs());
   }
 
-  private static Response removed(boolean was, String otherwise) {
+  private Response removed(boolean was, String otherwise, Request request, AuditLog.Event event) {
     if (!was) {
       throw HttpException.notFound(otherwise);
     }
+    return changed(request, event);
+  }
+
+  private Response changed(Request request, AuditLog.Event event) {
+    String subject = subject(request);
+    long days = request.number("days", 1, Integer.MAX_VALUE, 0);
+    request
+        .audit(event)
+        .with("person", Names.isAddress(subject) ? subject : null)
+        .with("conversation", Names.isConversation(subject) ? subject : null)
+        .with("days", days == 0 ? null : days)
+        .write();
     return Response.empty(204);
   }
 }

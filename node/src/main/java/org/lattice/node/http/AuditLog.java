@@ -1,5 +1,6 @@
 package org.lattice.node.http;
 
+import org.lattice.domain.setup.ErasureAudit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -55,7 +56,7 @@ public final class AuditLog {
     TOKEN_REVOKED,
     EXPORT,
     DOWNLOAD,
-    ERASURE_ASKED,
+    ERASURE_ASKED, ERASED, DROPPED, HOLD_PLACED, HOLD_RELEASED, RETENTION_SET, RETENTION_REMOVED,
     BACKUP,
     SECRET_REFUSED,
     SIGN_IN_REFUSED,
@@ -120,6 +121,15 @@ public final class AuditLog {
 
   public static String cut(String text) {
     return Ascii.truncate(text, MOST_CHARS, "...");
+  }
+
+  /** No request need have caused it: another domain may have, or a period of retention. */
+  public void erasure(ErasureAudit.Step step) {
+    new Line(step.dropped() ? Event.DROPPED : Event.ERASED)
+        .with("conversation", step.conversation())
+        .with("version", step.mark() == 0 ? null : step.mark())
+        .with("by", step.by().isEmpty() ? null : step.by())
+        .write();
   }
 
   Line line(Event event, InetAddress source, @Nullable String operator) {
