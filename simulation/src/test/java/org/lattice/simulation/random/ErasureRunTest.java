@@ -1,5 +1,7 @@
 package org.lattice.simulation.random;
 
+import org.lattice.simulation.check.History;
+import com.google.protobuf.ByteString;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -190,10 +192,17 @@ final class ErasureRunTest {
       return wentBack || world.checker().restores(Names.hostOf(id)) > 0;
     }
 
+    /** Visitors may have typed into the secret, so it is sought in the history. */
     private boolean has(String name, String id) {
-      return ask(() -> holder(name, id).inspector().read(id, Conversation::content))
-          .toStringUtf8()
-          .contains(secret(id));
+      History history = world.checker().history(id);
+      ByteString content = ask(() -> holder(name, id).inspector().read(id, Conversation::content));
+      return (history.isEnded() ? !content.isEmpty() : content.equals(history.contentAt(history.head())))
+          && ask(() -> holder(name, id).inspector().history(id, 0, 1))
+              .getFirst()
+              .entry()
+              .bytes()
+              .toStringUtf8()
+              .contains(secret(id));
     }
 
     private Map<String, ErasureState> listed(String name, String id) {
