@@ -102,3 +102,18 @@ test("an owner erases what was deleted, and then all that one person wrote", asy
   await alice.button("Done").click();
   await expect.poll(() => alice.texts()).toEqual(["The pool is full."]);
 });
+
+test("an owner says how long a conversation is kept, and the others are told", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("The pool is full."));
+  await saved(conversation);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.button("People: 2").click();
+  await alice.page.getByText("How long it is kept").click();
+  await alice.page.getByLabel("Erase it for everyone").selectOption("30");
+  await alice.reads("How long it is kept (30 days)");
+  await inspectWideAndNarrow(alice, "retention");
+
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.button("People: 2").click();
+  await bob.reads("It is erased after 30 days without a change.");
+});

@@ -8,6 +8,7 @@ import {
   isLockKey,
   LocalDocument,
   type Op,
+  RETENTION,
   userOf,
 } from "../../client";
 import { isAnnouncement } from "../../client/document/restorations";
@@ -122,6 +123,7 @@ function describeOp(op: Op): string {
     case "setStanding":
       return `reported on the account of ${userOf(op.address)}`;
     case "setAttribute":
+      if (op.key === RETENTION) return "changed how long the conversation is kept";
       if (isLockKey(op.key)) return `${op.value ? "locked" : "unlocked"} a message`;
       if (isControl(op.key, op.value)) return "changed what only owners may do";
       return MARKS.get(op.key) ?? `changed the ${op.key}`;

@@ -3,12 +3,15 @@ import {
   type Conversation,
   type HttpApi,
   type Restriction,
+  RETENTION,
   restrictionKey,
   RESTRICTIONS,
 } from "../../client";
 import { useSession } from "../account/session";
 import { FormError } from "../ui/dialog";
 import { describe } from "../ui/explanations";
+
+const PERIODS = ["7", "30", "90", "365"];
 
 const LABELS: Readonly<Record<Restriction, string>> = {
   invite: "add, change or remove people",
@@ -22,18 +25,66 @@ export async function setControl(
   api: HttpApi,
   conversation: string,
   key: string,
-  on: boolean,
+ on: boolean | string,
 ): Promise<string | undefined> {
   try {
-    const isSaved = await api.setAttributes(conversation, { [key]: on ? "1" : "" });
+    const isSaved = await api.setAttributes(conversation, { [key]: on === true ? "1" : on || "" });
     return isSaved ? undefined : "That takes effect when the host has answered.";
   } catch (failure) {
     return describe(failure);
   }
 }
 
-/** Lets an owner choose what only owners may do, and tells everyone else. */
+/** What owners have chosen, for them to change and for everyone else to know. */
 export function Restrictions({ conversation }: { conversation: Conversation }) {
+  return (
+    <>
+      <OwnersOnly conversation={conversation} />
+      <Retention conversation={conversation} />
+    </>
+  );
+}
+
+function period(days: string): string {
+  return days === "1" ? "1 day" : `${days} days`;
+}
+
+function Retention({ conversation }: { conversation: Conversation }) {
+  const { api, address } = useSession();
+  const { id, document } = conversation;
+  const [error, setError] = useState<string>();
+  const days = document?.attributes.get(RETENTION) ?? "";
+  if (conversation.access !== "open" || document?.participants.get(address) !== "owner")
+    return days ? <p class="note">It is erased after {period(days)} without a change.</p> : null;
+  const choices = [...new Set([...PERIODS, days])].filter(Boolean).sort((a, b) => +a - +b);
+  return (
+    <details>
+      <summary>How long it is kept{days && ` (${period(days)})`}</summary>
+      <div class="stack tight">
+        <label>
+          Erase it for everyone, for good
+          <select
+            value={days}
+            onChange={({ currentTarget }) =>
+              void setControl(api, id, RETENTION, currentTarget.value).then(setError)
+            }
+          >
+            <option value="">Only when someone asks</option>
+            {choices.map((choice) => (
+              <option key={choice} value={choice}>
+                After {period(choice)} without a change
+              </option>
+            ))}
+          </select>
+        </label>
+        <p class="note">Its host’s operator may have set a shorter period.</p>
+        <FormError error={error} />
+      </div>
+    </details>
+  );
+}
+
+function OwnersOnly({ conversation }: { conversation: Conversation }) {
   const { api, address } = useSession();
   const { id, document } = conversation;
   const [wanted, setWanted] = useState<{ what: Restriction; on: boolean }>();

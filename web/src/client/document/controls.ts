@@ -18,7 +18,11 @@ export function isLockKey(key: string): boolean {
   return LOCK.test(key);
 }
 
+/** After how many days without a change the conversation is erased. */
+export const RETENTION = "!retention";
+
 export function isControl(key: string, value: string): boolean {
+  if (key === RETENTION) return /^([1-9]\d{0,4})?$/.test(value) && Number(value) <= 36_500;
   const isKey = isLockKey(key) || RESTRICTIONS.some((it) => key === restrictionKey(it));
   return isKey && (value === "" || value === "1");
 }

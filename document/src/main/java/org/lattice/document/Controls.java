@@ -47,6 +47,9 @@ public final class Controls {
   }
 
   static boolean isValid(String key, String value) {
+    if (key.equals(Retention.KEY)) {
+      return value.isEmpty() || Retention.days(value) > 0;
+    }
     return (value.isEmpty() || value.equals(ON))
         && (LOCK_KEY.matcher(key).matches()
             || Arrays.stream(Restriction.values()).anyMatch(one -> one.key().equals(key)));
@@ -84,7 +87,8 @@ public final class Controls {
   static void checkSetting(Attributes attributes, Role role, Op.SetAttribute set) throws Refusal {
     String key = set.key();
     if (isKey(key)) {
-      throw forbidden("Only an owner may lock messages, or choose what only owners may do.");
+      throw forbidden(
+          "Only an owner may lock messages, set retention, or choose what only owners may do.");
     }
     if (set.value().isEmpty() && attributes.get(key) == null) {
       return;

@@ -32,7 +32,7 @@ final class Valid {
     if (Controls.isKey(key)) {
       checkArgument(
           Controls.isValid(key, value),
-          "a control is !lock.ID, !invite, !everyone, !title or !summary, set to 1 or to nothing");
+          "a control is !lock.ID, !invite, !everyone, !title or !summary, set to 1 or to nothing, or !retention, set to from 1 to 36500 days");
       return key.length() + value.length();
     }
     checkArgument(

@@ -290,7 +290,8 @@ public final class Shards {
             new Beside(shard, mesh, post),
             given.relays(),
             keyring,
-            machine.pushes(), machine.erasureAudit(),
+            machine.pushes(),
+            machine.erasureAudit(),
             given.spareCores(),
             given.index());
     boolean isRoot = shard == ShardMap.ROOT;

@@ -1,6 +1,5 @@
 package org.lattice.domain;
 
-import org.lattice.domain.setup.ErasureAudit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.lattice.domain.inbox.GivenPages;
 import org.lattice.domain.proto.MusterProto.Claim;
 import org.lattice.domain.setup.Environment;
+import org.lattice.domain.setup.ErasureAudit;
 import org.lattice.domain.setup.IndexMeans;
 import org.lattice.domain.setup.Settings;
 import org.lattice.domain.shard.KeyRange;
@@ -63,7 +63,8 @@ class DomainTest {
             new Alone(siblings, siblings, siblings),
             List.of(new NoRelay()),
             keyring,
-            (_, _) -> new CompletableFuture<>(), ErasureAudit.NONE,
+            (_, _) -> new CompletableFuture<>(),
+            ErasureAudit.NONE,
             List.of(),
             new IndexMeans(ByteBuffersDirectory::new, idle, idle, idle, 0));
     new Domain(

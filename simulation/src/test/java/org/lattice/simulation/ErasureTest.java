@@ -1,6 +1,5 @@
 package org.lattice.simulation;
 
-import org.lattice.domain.program.RefusedTexts;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -23,7 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
+import org.lattice.document.Levels;
 import org.lattice.document.Op;
+import org.lattice.document.Retention;
 import org.lattice.document.Role;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.backup.BackupLoader;
@@ -36,6 +37,7 @@ import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.RefusedTexts;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
 import org.lattice.domain.proto.BackupProto.Moment;
@@ -366,6 +368,29 @@ final class ErasureTest extends ErasureStory {
     assertThat(all)
         .singleElement()
         .matches(item -> item.getReport().getErasure().getBy().equals(Erasures.RETENTION));
+  }
+
+  @Test
+  void anOwnerSetsAPeriodWhichARestoreBeginsAnew() {
+    Change twoDays = new Change.Plain(List.of(new Op.SetAttribute(Retention.KEY, "2")));
+    assertThat(answer(write(BOB, "no owner").apply(PAD, twoDays))).isEqualTo("forbidden");
+    assertThat(answer(write(CAROL, "owner").apply(PAD, twoDays))).isEqualTo("ok");
+    OpenConversation lifted = federation.user(ALICE).create("lifted", "kept", List.of(BOB));
+    for (String days : List.of("1", "")) {
+      lifted.edit(edit -> edit.setAttribute(Retention.KEY, days));
+      federation.runFor(ofSeconds(2));
+    }
+    assertThat(lifted.document().level()).isEqualTo(Levels.SECOND);
+    ByteString backup = backUp(A);
+    pass(ofDays(1));
+    federation.domain(A).restore(backup, SimulatedDomain.NODES);
+    pass(ofDays(1));
+    assertThat(listed()).isEmpty();
+
+    pass(ofDays(1));
+    awaitErased();
+    List<ErasureList.Item> all = operate(A, records -> records.erasures("", 10, false));
+    assertThat(all).map(ErasureList.Item::getConversation).containsExactly(PAD);
   }
 
   @Test

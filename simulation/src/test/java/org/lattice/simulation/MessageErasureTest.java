@@ -37,13 +37,16 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.Levels;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.backup.BackupLoader;
+import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.program.FileAccess;
+import org.lattice.domain.program.Inbox;
 import org.lattice.domain.proto.BackupProto.Moment;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Version;
@@ -283,7 +286,7 @@ final class MessageErasureTest extends ErasureStory {
     if (hostHolds) {
       hold(A, PAD);
     }
- ByteString backup = backUp(A);
+    ByteString backup = backUp(A);
     erase(ALICE, by(BOB));
     awaitStates(hostHolds ? KEPT : ERASED, ERASED, ERASED);
     save(new Op.SetParticipant(dan, Role.EDITOR));
@@ -359,6 +362,29 @@ final class MessageErasureTest extends ErasureStory {
     assertThat(keeps(restored)).isFalse();
     awaitErased();
     assertThat(audit(restored).document().content()).isEqualTo(content);
+    assertEveryoneGoesOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {ALICE, BOB})
+  void nobodyReadsWhatOldDataShowsAsErasedWhileThePeersAreAway(String reader) {
+    String domain = Names.domainOf(reader);
+    ByteString backup = backUp(domain);
+    erase(ALICE, by(BOB));
+    awaitErased();
+    federation.linkDown(domain);
+
+    federation.domain(domain).restoreOverOldData(backup);
+    RawClient device = open(reader, pad());
+    federation.runFor(ofSeconds(30));
+    assertThat(read(reader)).isEqualTo("unavailable");
+    assertThat(device.received(message -> message.hasSnapshot() || message.hasClosed())).isEmpty();
+    InboxQuery search = new InboxQuery("hunter2", null, "", 9);
+    assertThat(await(new Inbox(nodeOf(reader).domain(), reader).list(search)).conversations())
+        .isEmpty();
+
+    federation.heal(domain);
+    awaitErased();
     assertEveryoneGoesOn();
   }
 

@@ -27,11 +27,23 @@ public record Environment(
     Neighbours neighbours,
     List<RelayPort> relays,
     Keyring keyring,
-    Pushes pushes, ErasureAudit erasureAudit,
+    Pushes pushes,
+    ErasureAudit erasureAudit,
     List<Worker> spareCores,
     IndexMeans index) {
   public Environment on(Loop other) {
     return new Environment(
-        other, aside, store, log, siblings, neighbours, relays, keyring, pushes, erasureAudit, spareCores, index);
+        other,
+        aside,
+        store,
+        log,
+        siblings,
+        neighbours,
+        relays,
+        keyring,
+        pushes,
+        erasureAudit,
+        spareCores,
+        index);
   }
 }

@@ -52,9 +52,9 @@ public interface Machine {
 
   Pushes pushes();
 
- default ErasureAudit erasureAudit() {
- return ErasureAudit.NONE;
- }
+  default ErasureAudit erasureAudit() {
+    return ErasureAudit.NONE;
+  }
 
   /** The loops that serve clients' sockets. With none, everything runs on the root's. */
   List<Loop> socketLoops();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.lattice.document.Names;
+import org.lattice.document.Retention;
 import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountConflictException;
 import org.lattice.domain.erasure.Expiry;
@@ -29,7 +30,7 @@ import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 public record Records(DomainAccess domain) {
   private static final int MOST_HOLDS = 2000;
   private static final int MOST_PERIODS = 10_000;
-  private static final int MOST_DAYS = 36_500;
+  private static final int MOST_DAYS = Retention.MOST_DAYS;
   private static final int MOST_NOTE_CHARS = 200;
 
   /** By address or conversation, or {@link LegalHolds#EVERYTHING}. */

@@ -16,6 +16,7 @@ import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.service.DomainAccess;
@@ -137,6 +138,7 @@ public final class Reads {
                           if (!admits(services, document, address)) {
                             throw DeniedException.notFound(conversation);
                           }
+                          Erasures.checkNotBack(services.ledger(), conversation);
                           services
                               .leadership()
                               .watches()

@@ -23,6 +23,7 @@ import org.lattice.domain.current.Waits;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.session.Viewer.State;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto;
@@ -172,7 +173,7 @@ final class Admission {
       viewer.close(Closed.Cause.OUTDATED);
     } else if (document.version() < viewer.open.getVersion()) {
       awaitVersion(viewer, document);
-    } else if (awaitsRest(viewer, document)) {
+    } else if (awaitsRest(viewer, document) || Erasures.isBack(parts.ledger(), copy.id())) {
       news.atMost(SILENCE_NANOS);
     } else if (viewer.resumes() || viewer.session.takesSnapshot(document)) {
       waiting.remove(viewer);

@@ -31,7 +31,7 @@ final class Blankings {
   private static final int MOST_WAITING = 64;
 
   private static final int MOST_WAITING_BYTES = 1 << 20;
-private static final int FILES_PER_STEP = 1024;
+  private static final int FILES_PER_STEP = 1024;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -41,7 +41,9 @@ private static final int FILES_PER_STEP = 1024;
   /** The first is being read. */
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
 
-  private record Reading(long end, int bytes,
+  private record Reading(
+      long end,
+      int bytes,
       Function<Conversation, @Nullable BlankingPass> begin,
       Consumer<BlankingPass> then) {}
 
@@ -66,13 +68,17 @@ private static final int FILES_PER_STEP = 1024;
   /**
    * Checks the history up to a version, and runs the pass that {@code begin} makes of the document,
    * if it makes one. It may do nothing, so the caller asks again while the ledger shows no effect.
- *
- * @param bytes of the notice that the two keep
- */
+   *
+   * @param bytes of the notice that the two keep
+   */
   void read(
-      String conversation, long end, int bytes, Function<Conversation, @Nullable BlankingPass> begin,
+      String conversation,
+      long end,
+      int bytes,
+      Function<Conversation, @Nullable BlankingPass> begin,
       Consumer<BlankingPass> then) {
-    if (readings.size() < MOST_WAITING && readings.values().stream().mapToLong(Reading::bytes).sum() < MOST_WAITING_BYTES
+    if (readings.size() < MOST_WAITING
+        && readings.values().stream().mapToLong(Reading::bytes).sum() < MOST_WAITING_BYTES
         && readings.putIfAbsent(conversation, new Reading(end, bytes, begin, then)) == null
         && readings.size() == 1) {
       background.add(this::check, this::skip);

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Retention;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Keys;
@@ -28,7 +30,10 @@ import org.lattice.platform.Alarm;
 import org.lattice.platform.Store;
 import org.lattice.platform.Worker;
 
-/** Erases the hosted conversations that have not changed for as long as the operator keeps any. */
+/**
+ * Erases the hosted conversations that have not changed for as long as their owners or the operator
+ * keep them.
+ */
 public final class Expiry implements Ledger.Listener {
   /** In place of a conversation. */
   public static final String ALL = "";
@@ -83,7 +88,8 @@ public final class Expiry implements Ledger.Listener {
   private void begin() {
     pass.after(passing || ledger.isRecovering() ? FIRST_GAP_NANOS : GAP_NANOS);
     Map<String, Integer> periods = periods(ledger.store());
-    if (!passing && !ledger.isRecovering() && !periods.isEmpty()) {
+    boolean any = !periods.isEmpty() || !term.erasures().after(Keys.OWN_RETENTION, "", 1).isEmpty();
+    if (!passing && !ledger.isRecovering() && any) {
       passing = true;
       find(periods, Keys.CONVERSATION.of(ledger.domain() + "/"));
     }
@@ -104,7 +110,8 @@ public final class Expiry implements Ledger.Listener {
                       ConversationRow row = Stored.parse(ConversationRow.parser(), value);
                       String id = Keys.name(key, 1);
                       if (row.getErasure() == ErasureStage.UNERASED
-                          && isOver(periods::get, id, row.getTimeMs(), now)) {
+                          && (isOver(periods::get, id, row.getTimeMs(), now)
+                              || isOver(days(Keys.OWN_RETENTION, id), row.getTimeMs(), now))) {
                         old.add(id);
                       }
                       return read.add(key)
@@ -137,13 +144,30 @@ public final class Expiry implements Ledger.Listener {
     }
     var last = ledger.histories().after(copy, copy.version() - 1).entries().getLast();
     long changedMillis = Math.max(last.timeMillis(), last.keyTimeMillis());
-    if (isOver(this::period, copy.id(), changedMillis, term.provenMillis())) {
+    if (isOver(
+            subject -> days(Keys.RETENTION, subject), copy.id(), changedMillis, term.provenMillis())
+        || isOverForOwners(copy, changedMillis)) {
       term.close(copy.id(), term.decide(copy, Erasures.RETENTION).setIfUnchanged(true), null);
     }
   }
 
-  private @Nullable Integer period(String subject) {
-    byte[] days = ledger.store().get(Keys.RETENTION.of(subject));
+  /** A restore may have lost later changes, and the lifting of the period, so it begins anew. */
+  private boolean isOverForOwners(ConversationCopy copy, long changedMillis) {
+    long sinceMillis = Math.max(changedMillis, ledger.invitations().beganMillis());
+    Integer days = days(Keys.OWN_RETENTION, copy.id());
+    return isOver(days, sinceMillis, term.provenMillis())
+        && ledger.documents().canLoad(copy)
+        && ledger.cache().hasRoomFor(copy)
+        && Objects.equals(days, Retention.days(ledger.documents().of(copy)));
+  }
+
+  private static boolean isOver(@Nullable Integer days, long changedMillis, long now) {
+    return days != null && changedMillis + TimeUnit.DAYS.toMillis(days) <= now;
+  }
+
+  /** For any thread. */
+  private @Nullable Integer days(Keys table, String subject) {
+    byte[] days = ledger.store().get(table.of(subject));
     return days == null ? null : Ints.fromByteArray(days);
   }
 
@@ -153,7 +177,6 @@ public final class Expiry implements Ledger.Listener {
       long changedMillis,
       long now) {
     return Stream.of(ALL, conversation)
-        .flatMap(subject -> Stream.ofNullable(periods.apply(subject)))
-        .anyMatch(days -> changedMillis + TimeUnit.DAYS.toMillis(days) <= now);
+        .anyMatch(subject -> isOver(periods.apply(subject), changedMillis, now));
   }
 }

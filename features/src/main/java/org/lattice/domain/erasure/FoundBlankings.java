@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.lattice.document.Conversation;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
@@ -17,13 +18,19 @@ import org.lattice.domain.proto.RecordsProto.BlankingStep;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 
-/** Erases again the messages that a restore has brought back, and that old data shows as erased. */
+/**
+ * Erases again the messages that a restore has brought back, and that old data shows as erased.
+ * Nobody reads their conversations meanwhile.
+ */
 final class FoundBlankings implements Ledger.Listener {
   private static final int PER_TURN = 16;
   private static final long GAP_NANOS = SECOND;
 
   /** A member's level may have to be heard again. */
   private static final long REFUSED_NANOS = 60 * SECOND;
+
+  /** A host may be gone for good, and its conversation must not be closed for ever. */
+  private static final long HOSTS_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -61,13 +68,21 @@ final class FoundBlankings implements Ledger.Listener {
     BlankingNotice found =
         Stored.parse(BlankingNotice.parser(), requireNonNull(ledger.store().get(key)));
     ConversationCopy copy = ledger.conversation(id);
-    if (!copy.hosted()) {
-      var open = BlankingStep.newBuilder().setMark(found.getMark()).setOpen(true);
-      term.rounds().add(Erasures.command(id, open));
-    } else if (!copy.isErased() && !isErasedAgain(copy, found)) {
-      return;
+    if (copy.isErased()
+        || (copy.hosted() ? isErasedAgain(copy, found) : hasCaughtUp(copy, found))) {
+      term.rounds().add(Stored.write(Stored.delete(key)));
     }
-    term.rounds().add(Stored.write(Stored.delete(key)));
+  }
+
+  /** One that has left never gets the mark, and asks its host what it erased. */
+  private boolean hasCaughtUp(ConversationCopy copy, BlankingNotice found) {
+    if (copy.version() > 0 && copy.locals().isEmpty()) {
+      var open = BlankingStep.newBuilder().setMark(found.getMark()).setOpen(true);
+      term.rounds().add(Erasures.command(copy.id(), open));
+      return true;
+    }
+    return copy.version() >= found.getMark()
+        || term.provenMillis() >= ledger.invitations().beganMillis() + HOSTS_MILLIS;
   }
 
   /** The recovery comes first, since a member may have the mark. */

@@ -25,7 +25,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  */
 final class HostBlankings {
   private static final long FILES_MILLIS = 60_000;
- private static final int LARGE_BYTES = 4 << 10;
+  private static final int LARGE_BYTES = 4 << 10;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -102,7 +102,10 @@ final class HostBlankings {
   private void read(
       String id, BlankingRow row, UnaryOperator<BlankingPass> kind, Consumer<BlankingPass> then) {
     blankings.read(
-        id, row.getMark(), 0, document ->
+        id,
+        row.getMark(),
+        0,
+        document ->
             document.erased().mark() == row.getMark()
                 ? kind.apply(new BlankingPass(ledger.store(), id, document.erased(), row.getMark()))
                 : null,
@@ -136,9 +139,9 @@ final class HostBlankings {
           .setDropped(row.getStage() != BlankingRow.Stage.HIDDEN)
           .setReadable(ledger.conversation(conversation).members().readable(peer, row.getMark()));
       link.out().addHostWordsBuilder().setConversation(conversation).setBlanking(notice);
- if (notice.getBlanking().getSerializedSize() > LARGE_BYTES) {
- link.flush(); // Several could overfill a packet.
- }
+      if (notice.getBlanking().getSerializedSize() > LARGE_BYTES) {
+        link.flush(); // Several could overfill a packet.
+      }
     }
   }
 

@@ -100,7 +100,10 @@ final class MemberBlankings {
         && link.grants(1)
         && isSigned(link, notice)) {
       long end = Math.min(row.getMark(), copy.version());
-      blankings.read(id, end, notice.getSerializedSize(),
+      blankings.read(
+          id,
+          end,
+          notice.getSerializedSize(),
           document -> passFor(document, notice, end),
           pass -> drop(link, id, notice, end, pass));
     }

@@ -60,7 +60,7 @@ public final class ShardErasures implements Feature {
     this.gathering = gathering;
     this.scrubs = new Scrubs(parts);
     ledger.listen(scrubs);
- ledger.erasures().auditBy(parts.environment().erasureAudit());
+    ledger.erasures().auditBy(parts.environment().erasureAudit());
     leadership.calls().serve(QUESTION, this::asked);
     gathering.serve(LIST, () -> serving, this::listHere);
   }

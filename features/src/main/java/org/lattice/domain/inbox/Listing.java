@@ -19,6 +19,7 @@ import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.gather.Questions;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.GatherProto.ParentQuestion;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -293,7 +294,7 @@ final class Listing {
       return true;
     }
     Conversation document = ledger.documents().of(copy);
-    if (!ledger.access().admits(copy, document, address)) {
+    if (!ledger.access().admits(copy, document, address) || Erasures.isBack(ledger, copy.id())) {
       return false;
     }
     String repliesTo = document.attributes().get(PrivateReplies.PARENT);

@@ -13,6 +13,7 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Retention;
 import org.lattice.document.Standing;
 import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.platform.Store;
@@ -151,6 +152,8 @@ final class Effects {
           Invitations.review(
               rows, requireNonNullElse(locals, copy.locals).iterator().next(), copy.id(), index);
           reviews = true;
+        } else if (op instanceof Op.SetAttribute set && set.key().equals(Retention.KEY)) {
+          ledger.erasures().noteRetention(copy, Retention.days(set.value()));
         } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
         }

@@ -32,7 +32,8 @@ final class Erasing {
           Keys.HOLE,
           Keys.LAST_ROLE,
           Keys.BLANKING,
-          Keys.BLANKING_PLAN);
+          Keys.BLANKING_PLAN,
+          Keys.OWN_RETENTION);
 
   private static final List<Keys> ENDED_BY_DROPPING =
       List.of(Keys.FILE, Keys.FILE_DUE, Keys.BLANKING_JOB);
@@ -122,7 +123,7 @@ final class Erasing {
       var _ = copy.outbox.refused(writer, 0);
     }
     store(row, deleting(ENDED_BY_CLOSING));
- ledger.erasures().audit(copy, false, 0, row.getErasure().getBy());
+    ledger.erasures().audit(copy, false, 0, row.getErasure().getBy());
     effects.announce(listener -> listener.stopChanged(copy));
     effects.announce(listener -> listener.misfit(copy));
   }
@@ -130,7 +131,7 @@ final class Erasing {
   private void drop(ErasureRow row) {
     long scrub = ledger.erasures().scrubs().getBegun() + 1;
     dropping = true;
- ledger.erasures().audit(copy, true, 0, row.getErasure().getBy());
+    ledger.erasures().audit(copy, true, 0, row.getErasure().getBy());
     store(
         row.toBuilder().setStage(ErasureStage.DROPPED).setScrub(scrub),
         deleting(ENDED_BY_DROPPING).put(Keys.SCRUB_WANTED.of(), Longs.toByteArray(scrub)));

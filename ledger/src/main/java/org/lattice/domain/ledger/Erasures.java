@@ -1,9 +1,9 @@
 package org.lattice.domain.ledger;
 
-import org.lattice.domain.setup.ErasureAudit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Levels;
 import org.lattice.document.Refusal;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
@@ -20,6 +21,7 @@ import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.proto.RecordsProto.ScrubRow;
+import org.lattice.domain.setup.ErasureAudit;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ErasureProto.Blanking;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
@@ -42,7 +44,7 @@ public final class Erasures {
   private final String domain;
   private final Store store;
   private final Hallmarks hallmarks;
- private ErasureAudit audit = ErasureAudit.NONE;
+  private ErasureAudit audit = ErasureAudit.NONE;
 
   Erasures(String domain, Store store, Hallmarks hallmarks) {
     this.domain = domain;
@@ -76,6 +78,26 @@ public final class Erasures {
   /** Whether a restore has found some that users could still read. */
   public boolean areBeingRepeated() {
     return !after(Keys.ERASURE_FOUND, "", 1).isEmpty();
+  }
+
+  /** Whether a restore has brought back messages of it that are known to be erased. */
+  public static boolean isBack(Ledger ledger, String conversation) {
+    return ledger.cache().restores().any()
+        && ledger.store().get(Keys.BLANKING_FOUND.of(conversation)) != null;
+  }
+
+  public static void checkNotBack(Ledger ledger, String conversation) {
+    if (isBack(ledger, conversation)) {
+      throw new UnavailableException("it was restored, and waits for messages to be erased again");
+    }
+  }
+
+  void noteRetention(ConversationCopy copy, int days) {
+    if (copy.hosted()) {
+      byte[] key = Keys.OWN_RETENTION.of(copy.id());
+      Store.Batch row = new Store.Batch();
+      store.write(days == 0 ? row.delete(key) : row.put(key, Ints.toByteArray(days)));
+    }
   }
 
   /** How this domain stands. */

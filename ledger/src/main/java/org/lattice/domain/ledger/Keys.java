@@ -166,6 +166,8 @@ public enum Keys {
   BLANKING_FOUND(0x9f, Owner.CONVERSATION),
   /** Host: how many of its erasures are of conversations of which this domain had nothing. */
   UNHELD_ERASURES(0xa0, Owner.HOME),
+  /** Hosted conversation: the days of retention that an owner has set, unless a cut took that. */
+  OWN_RETENTION(0xa1, Owner.CONVERSATION),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

@@ -50,7 +50,7 @@ final class MessageErasing {
       row.putHeard(ledger.domain(), ErasureState.PENDING);
     }
     store(row, new Store.Batch());
- ledger.erasures().audit(copy, false, mark, "");
+    ledger.erasures().audit(copy, false, mark, "");
   }
 
   /** The copy has lost versions. What is left is of a history that never came to the mark. */
@@ -124,9 +124,9 @@ final class MessageErasing {
       copy.hash = drop.getEndHash().isEmpty() ? copy.hash : drop.getEndHash();
     }
     if (row.getStage() == BlankingRow.Stage.HIDDEN) {
- ledger.erasures().audit(copy, true, row.getMark(), "");
-}
-long scrub = ledger.erasures().scrubs().getBegun() + 1;
+      ledger.erasures().audit(copy, true, row.getMark(), "");
+    }
+    long scrub = ledger.erasures().scrubs().getBegun() + 1;
     row.setStage(BlankingRow.Stage.DROPPED).setScrub(scrub).clearWaitsSinceMs();
     rows.put(key, job.build().toByteArray()).put(Keys.SCRUB_WANTED.of(), Longs.toByteArray(scrub));
   }

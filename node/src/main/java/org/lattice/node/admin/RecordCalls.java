@@ -1,6 +1,5 @@
 package org.lattice.node.admin;
 
-import org.lattice.node.http.AuditLog;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import org.lattice.domain.admin.Records;
 import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.proto.RecordsProto.HoldRow;
 import org.lattice.domain.text.Spellings;
+import org.lattice.node.http.AuditLog;
 import org.lattice.node.http.ErasureBody;
 import org.lattice.node.http.HttpException;
 import org.lattice.node.http.MessageErasureBody;
@@ -45,13 +45,16 @@ final class RecordCalls {
   CompletableFuture<Response> hold(Request request) {
     String note = requireNonNullElse(request.optional("note"), "");
     int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
-    return records(request).hold(subject(request), note, days).thenApply(_ -> changed(request, AuditLog.Event.HOLD_PLACED));
+    return records(request)
+        .hold(subject(request), note, days)
+        .thenApply(_ -> changed(request, AuditLog.Event.HOLD_PLACED));
   }
 
   CompletableFuture<Response> release(Request request) {
     return records(request)
         .release(subject(request))
-        .thenApply(was -> removed(was, "There is no such hold.", request, AuditLog.Event.HOLD_RELEASED));
+        .thenApply(
+            was -> removed(was, "There is no such hold.", request, AuditLog.Event.HOLD_RELEASED));
   }
 
   CompletableFuture<Response> periods(Request request) {
@@ -70,13 +73,18 @@ final class RecordCalls {
 
   CompletableFuture<Response> setPeriod(Request request) {
     int days = (int) request.number("days", 1, Integer.MAX_VALUE, 0);
-    return records(request).setPeriod(subject(request), days).thenApply(_ -> changed(request, AuditLog.Event.RETENTION_SET));
+    return records(request)
+        .setPeriod(subject(request), days)
+        .thenApply(_ -> changed(request, AuditLog.Event.RETENTION_SET));
   }
 
   CompletableFuture<Response> removePeriod(Request request) {
     return records(request)
         .removePeriod(subject(request))
-        .thenApply(was -> removed(was, "There is no such period.", request, AuditLog.Event.RETENTION_REMOVED));
+        .thenApply(
+            was ->
+                removed(
+                    was, "There is no such period.", request, AuditLog.Event.RETENTION_REMOVED));
   }
 
   CompletableFuture<Response> erasures(Request request) {

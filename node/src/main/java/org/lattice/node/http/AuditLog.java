@@ -1,6 +1,5 @@
 package org.lattice.node.http;
 
-import org.lattice.domain.setup.ErasureAudit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,6 +16,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.lattice.domain.setup.ErasureAudit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.json.JsonWriteFeature;
@@ -56,7 +56,13 @@ public final class AuditLog {
     TOKEN_REVOKED,
     EXPORT,
     DOWNLOAD,
-    ERASURE_ASKED, ERASED, DROPPED, HOLD_PLACED, HOLD_RELEASED, RETENTION_SET, RETENTION_REMOVED,
+    ERASURE_ASKED,
+    ERASED,
+    DROPPED,
+    HOLD_PLACED,
+    HOLD_RELEASED,
+    RETENTION_SET,
+    RETENTION_REMOVED,
     BACKUP,
     SECRET_REFUSED,
     SIGN_IN_REFUSED,

@@ -1293,7 +1293,7 @@ components:
     Role: { type: string, enum: [owner, editor, contributor, reader] }
     Attributes:
       type: object
-      description: When setting, an empty value removes its key. Owners can also set a conversation's `!lock.ID`, `!invite`, `!everyone`, `!title` and `!summary` to `1`.
+      description: When setting, an empty value removes its key. Owners can also set a conversation's `!lock.ID`, `!invite`, `!everyone`, `!title` and `!summary` to `1`, and `!retention` to a number of days.
       additionalProperties: { type: string }
     Listed:
       type: object

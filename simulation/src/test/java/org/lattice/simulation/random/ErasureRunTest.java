@@ -1,12 +1,11 @@
 package org.lattice.simulation.random;
 
-import org.lattice.simulation.check.History;
-import com.google.protobuf.ByteString;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,6 +36,7 @@ import org.lattice.simulation.SimulatedNode;
 import org.lattice.simulation.Traces;
 import org.lattice.simulation.User;
 import org.lattice.simulation.check.Checker;
+import org.lattice.simulation.check.History;
 import org.lattice.simulation.check.Trace;
 
 /**
@@ -196,7 +196,9 @@ final class ErasureRunTest {
     private boolean has(String name, String id) {
       History history = world.checker().history(id);
       ByteString content = ask(() -> holder(name, id).inspector().read(id, Conversation::content));
-      return (history.isEnded() ? !content.isEmpty() : content.equals(history.contentAt(history.head())))
+      return (history.isEnded()
+              ? !content.isEmpty()
+              : content.equals(history.contentAt(history.head())))
           && ask(() -> holder(name, id).inspector().history(id, 0, 1))
               .getFirst()
               .entry()
