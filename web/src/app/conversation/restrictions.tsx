@@ -25,7 +25,7 @@ export async function setControl(
   api: HttpApi,
   conversation: string,
   key: string,
- on: boolean | string,
+  on: boolean | string,
 ): Promise<string | undefined> {
   try {
     const isSaved = await api.setAttributes(conversation, { [key]: on === true ? "1" : on || "" });

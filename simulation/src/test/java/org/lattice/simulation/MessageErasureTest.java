@@ -72,8 +72,8 @@ final class MessageErasureTest extends ErasureStory {
     federation.await("they are open", () -> bob.isEditable() && carol.isEditable());
     User.type(bob, "before ");
     bob.edit(edit -> edit.addMessage(TYPED, 0));
-    for (char key : SECRET.toCharArray()) {
-      bob.edit(edit -> edit.insert(TYPED, bob.document().length(TYPED), String.valueOf(key)));
+    for (String key : Splitter.fixedLength(1).split(SECRET)) {
+      bob.edit(edit -> edit.insert(TYPED, bob.document().length(TYPED), key));
       User.type(carol, "c");
       federation.runFor(Duration.ofMillis(150));
     }

@@ -32,7 +32,7 @@ final class OwnDeltas {
       }
       last = next;
     }
-    return last == null || !linked ? delta.number() == number + 1 : follows(delta, last);
+    return (last == null || !linked) ? delta.number() == number + 1 : follows(delta, last);
   }
 
   /** Whether the writer has a delta in the outbox, or in the history after a version. */

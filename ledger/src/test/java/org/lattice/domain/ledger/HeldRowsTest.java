@@ -93,7 +93,7 @@ class HeldRowsTest {
           case CHANGE, REVIEW, LATE_REVIEW, PUSH_DUE -> table.of(7L, ID);
           case AWAITS_LEVEL -> table.of("c.test", ID);
           case REPLY -> table.of("c.test/parent", ID);
-          case CURSOR, AUDIENCE, RENEWED_FOR -> table.of("b.test");
+          case CURSOR, AUDIENCE, RENEWED_FOR, UNHELD_ERASURES -> table.of("b.test");
           default -> table.of(ID);
         };
     long expected =
