@@ -54,4 +54,19 @@ A file goes only if no other version ever named it. Otherwise anyone could destr
 
 ## What the tests found
 
-A quarter of the random runs erase and hold. Their first 60 seeds found that a locked message refused its own mark, after the salt had been ordered.
+A quarter of the random runs erase and hold. Their first 60 seeds found that a locked message refused its own mark, after the salt had been ordered. With that fixed, 70 seeds passed, which erased 105 messages.
+
+| Found by | Fault |
+|---|---|
+| `MessageErasureTest` | An uploader's domain could drop a file before the host had fetched it, so a member under a hold never got it. That cause is inferred: the story passed once the host waited, for up to a minute, for due files before it signs. |
+| The same | After a restore, a search's drafts on another thread showed what the loop's own listing withheld. |
+| The system case `message_erasure` | A restored host no longer listed a domain that had come after the mark. |
+
+`message_erasure` tells the design's stories on real processes, with history that 0.5.0 stored and a split host. It has passed up to that last fault, which is fixed and tested in the simulation. It has not been run to its end since.
+The forged history, the clock that jumps, and the member that returns with old deltas are told only in the simulation. Neither a keystroke's cost nor that of blanking a long span has been measured.
+
+## What is left
+
+- A file cannot be erased apart from its message, nor what someone typed into another's.
+- A domain that has left, and is restored without its old data, has the text again, while its host still shows `erased`. The host's answer to a want could say so, as it does for a whole conversation.
+- The Java client keeps its writer after a mark. The web client takes a new one if nothing is unsaved.

@@ -38,7 +38,8 @@ A restored host must be able to believe a member who says that it erased somethi
 A second reader found that the id alone was too little to seal: a host that is restored from before a conversation can use its id again. So the seal covers the time of the first version too.
 A restored member learns from the answer to its own want.
 
-A restore turns retention off. The period may have been lifted since the backup, and conversations look older than they are until their history is back.
+An owner's period is the control `!retention`, so that every participant sees it and a recovery brings it back. It erases the whole conversation, since erasing old messages each day would keep one span over the whole history.
+It counts from a restore anew. A restore turns the operator's periods off. The period may have been lifted since the backup, and conversations look older than they are until their history is back.
 
 ## The scrub
 
@@ -61,6 +62,8 @@ The checker now stays, and stops judging a conversation once its host has erased
 That tool could not read an index segment that was not committed yet, which a stopped node often has. It now opens each segment by itself.
 
 **The cost to typists is not measured.** `many_erasures_beside_typists` is written for 50,000 conversations, and has not been run.
+
+Each node writes the audit lines `erased` and `dropped` as it applies the entry. A leader alone would miss those of a failover.
 
 The log's new call had a default of "done". One wrapper did not pass it on, so domains gave receipts with the secret in their logs, which the first test that read the files showed. It has no default now.
 

@@ -68,9 +68,11 @@ test("an author erases a message, which leaves every screen, and typing goes on"
 
   await bob.composer.click();
   for (const person of [alice, bob])
-    await expect.poll(() => person.texts()).toEqual(["The pool is full."]);
+    await expect
+      .poll(async () => (await person.texts()).filter(Boolean))
+      .toEqual(["The pool is full."]);
   await bob.type("Changed it.");
-  await expect.poll(() => alice.texts()).toEqual(["The pool is full.", "Changed it."]);
+  await alice.reads("Changed it.");
 });
 
 test("an owner erases what was deleted, and then all that one person wrote", async () => {

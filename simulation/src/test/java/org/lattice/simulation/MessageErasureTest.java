@@ -384,6 +384,7 @@ final class MessageErasureTest extends ErasureStory {
         .isEmpty();
 
     federation.heal(domain);
+    federation.runFor(ofMinutes(1)); // Until then its host has only its earlier receipt.
     awaitErased();
     assertEveryoneGoesOn();
   }

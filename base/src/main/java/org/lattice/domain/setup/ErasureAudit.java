@@ -7,6 +7,8 @@ public interface ErasureAudit {
   void record(Step step);
 
   /**
+   * One stage of an erasure.
+   *
    * @param dropped whether the domain has now let go of the text, or only taken it from its users
    * @param mark the version that erased messages, or 0 for the whole conversation
    * @param by who decided on a whole conversation, or nothing

@@ -13,6 +13,7 @@ import org.lattice.document.PrivateReplies;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
@@ -119,7 +120,9 @@ final class Drafts {
 
   private @Nullable Draft draft(Ledger twin, ConversationCopy copy) {
     Conversation document = copy.outbox().isEmpty() ? checked(twin, copy) : null;
-    if (document == null || document.attributes().containsKey(PrivateReplies.PARENT)) {
+    if (document == null
+        || document.attributes().containsKey(PrivateReplies.PARENT)
+        || Erasures.isBack(twin, copy.id())) {
       return null;
     }
     if (!twin.access().admits(copy, document, address)) {
