@@ -27,7 +27,6 @@ import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Command;
-import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.schedule.Patience;
 import org.lattice.domain.setup.Environment;
@@ -39,7 +38,7 @@ import org.lattice.platform.StoreFiles;
 import org.lattice.platform.Worker;
 
 /** One copy's way to its shard's files, which are rows like any other. */
-final class FileStore implements Leadership.Listener {
+final class FileStore {
   /** Part of the stored format. */
   static final int CHUNK_BYTES = 64 << 10;
 
@@ -192,14 +191,6 @@ final class FileStore implements Leadership.Listener {
     return write.result();
   }
 
-  @Override
-  public void newLeader() {
-    sendFirst();
-  }
-
-  @Override
-  public void health(Health before, Health now) {}
-
   private void sendFirst() {
     Write first = writes.peek();
     if (first == null) {
@@ -207,7 +198,7 @@ final class FileStore implements Leadership.Listener {
     }
     var _ =
         leadership
-            .attempt(first.command())
+            .insist(first.command())
             .whenComplete(
                 (current, failure) -> {
                   if (first.result().isDone()) {

@@ -75,7 +75,6 @@ public final class ShardFiles implements Feature {
     this.ofAll = new Tally(parts.loop(), settings.commons(), "all uploads", MOST_UPLOADS);
     this.past = new PastFiles(parts, files, rewinds, parts.loop().guard(environment.aside()));
     this.heirlooms = new Heirlooms(parts, files, past, this::askLeader);
-    leadership.listen(files);
     leadership.calls().serve(WANTED, this::wanted);
     heirlooms.serve(() -> serving);
     files.serve(() -> serving);

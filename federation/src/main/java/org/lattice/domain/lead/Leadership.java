@@ -189,8 +189,17 @@ public final class Leadership implements Ledger.Listener {
    * change of leader has lost it, so it is applied at most once.
    */
   public CompletableFuture<Void> request(Command command) {
+    return insist(command).thenAccept(_ -> {});
+  }
+
+  /** As {@link #request}, and says whether the rows that the command expects were still so. */
+  public CompletableFuture<Boolean> insist(Command command) {
     return await(command, this::sendAsOffer)
-        .thenCompose(outcome -> outcome == Outcome.LOST ? request(command) : completedFuture(null));
+        .thenCompose(
+            outcome ->
+                outcome == Outcome.LOST
+                    ? insist(command)
+                    : completedFuture(outcome == Outcome.APPLIED));
   }
 
   /**
