@@ -628,6 +628,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | - | [A change of accounts that met a new leader got 503](account-change-lost-at-a-handover.md) |
 | - | [The test of a closed conversation crossed news of it](closing-crossed-inbox-news.md) |
 | - | [A follower stopped a conversation for a key that it was not asking for](a-late-segment-counted-against-its-key.md) |
+| - | [What erasing and quicker repeats broke](what-erasing-and-quick-repeats-broke.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
 | Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |
 | Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |
