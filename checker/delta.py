@@ -13,8 +13,10 @@ MAX_VALUE_BYTES = 8 * 1024
 
 _ADDRESS = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}@[a-z0-9.-]+")
 _SERVER = re.compile(r"_server@[a-z0-9.-]+")
+_GROUP = re.compile(r"_(all|open|g\.[a-z0-9][a-z0-9._+-]{0,63})@[a-z0-9.-]+")
 _KEY = re.compile(r"[A-Za-z0-9._-]{1,64}")
-_CONTROL = re.compile(r"!(lock\.[1-9][0-9]{0,15}|invite|everyone|title|summary)")
+_CONTROL = re.compile(
+    rf"!(lock\.[1-9][0-9]{{0,15}}|ban\.{_ADDRESS.pattern}|invite|everyone|title|summary)")
 
 
 class Writer(NamedTuple):
@@ -35,6 +37,14 @@ class Delta:
 
 def domain_of(address: str) -> str:
     return address.partition("@")[2]
+
+
+def is_group(address: str) -> bool:
+    return bool(_GROUP.fullmatch(address))
+
+
+def _is_participant(address: str) -> bool:
+    return is_group(address) or bool(_ADDRESS.fullmatch(address))
 
 
 def is_server(author: str) -> bool:
@@ -81,11 +91,12 @@ def _is_op(op: Json) -> bool:
         case [("add_message", {"id": message})] | [("delete_message", message)]:
             return _is_id(message)
         case [("set_participant", {"address": address, "role": role})]:
-            return role != "ROLE_UNSPECIFIED" and bool(_ADDRESS.fullmatch(address))
+            return (role != "ROLE_UNSPECIFIED" and _is_participant(address)
+                    and not (role == "OWNER" and is_group(address)))
         case [("remove_participant", address)]:
-            return bool(_ADDRESS.fullmatch(address))
+            return _is_participant(address)
         case [("set_standing", {"address": address, "standing": _})]:
-            return bool(_ADDRESS.fullmatch(address))
+            return _is_participant(address)
         case [("set_attribute", attribute)]:
             if _CONTROL.fullmatch(attribute.get("key", "")):
                 return bool(attribute.get("value", "1") == "1")

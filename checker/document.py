@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from checker.delta import Delta, Writer, domain_of, is_server
+from checker.delta import Delta, Writer, domain_of, is_group, is_server
 from checker.text import Attributes, DoesNotFitError, Stamp, Text, attribute_list, merged
 from checker.wire import Json, encode
 
@@ -26,9 +26,16 @@ class Reading(NamedTuple):
     typed: dict[int, dict[str, int]]
 
 
+def _subject(op: Json) -> str:
+    """The participant that an operation concerns, or nothing."""
+    change = op.get("set_participant") or op.get("set_standing") or {}
+    return str(change.get("address", op.get("remove_participant", "")))
+
+
 def _needs_second_level(op: Json) -> bool:
     return bool(op.get("set_attribute", {}).get("key", "").startswith("!")
-                or op.get("set_participant", {}).get("role") == "CONTRIBUTOR")
+                or op.get("set_participant", {}).get("role") == "CONTRIBUTOR"
+                or is_group(_subject(op)))
 
 
 class Document:
@@ -53,12 +60,14 @@ class Document:
         self._written.add(domain_of(delta.writer.author))
         if self._creates(delta):
             self.participants[delta.writer.author] = "OWNER"
-        elif delta.writer.author not in self.participants:
+        elif not self.most_role(delta.writer.author):
             raise RefusedError("not_participant")
         self.version += 1
+        listed = delta.writer.author in self.participants
+        as_member = None if listed else self.most_role(delta.writer.author)
         rebased = []
         for op in delta.ops:
-            if not self._allows(delta.writer.author, op):
+            if not self._allows(delta.writer.author, as_member, op):
                 raise RefusedError("forbidden")
             if "edit" in op:
                 rebased.append({"edit": self._edit(op["edit"], delta)})
@@ -68,6 +77,14 @@ class Document:
         if self.level == 1 and any(map(_needs_second_level, delta.ops)):
             raise RefusedError("outdated")
         return rebased
+
+    def most_role(self, person: str) -> str | None:
+        """Their own, or else the highest of their domain's groups, whose members only it knows."""
+        if person in self.participants or f"!ban.{person}" in dict(self._attributes):
+            return self.participants.get(person)
+        roles = [role for who, role in self.participants.items()
+                 if is_group(who) and domain_of(who) == domain_of(person)]
+        return max(roles, key=_RANKS.index) if roles else None
 
     def content(self) -> bytes:
         people = [{"address": who, "role": role} for who, role in sorted(self.participants.items())]
@@ -124,26 +141,27 @@ class Document:
 
     def _is_present(self, role: str) -> bool:
         people = self.participants.items()
-        return any(held == role and who not in self._absent for who, held in people)
+        return any(held == role and who not in self._absent and not is_group(who)
+                   for who, held in people)
 
     def _creates(self, delta: Delta) -> bool:
         author = delta.writer.author
         creation = {"set_participant": {"address": author, "role": "OWNER"}}
         return self.version == 0 and domain_of(author) == self._host and delta.ops[0] == creation
 
-    def _allows(self, author: str, op: Json) -> bool:
+    def _allows(self, author: str, as_member: str | None, op: Json) -> bool:
         """Goes by the role that the delta's earlier operations left."""
-        if "set_standing" in op:
+        if "set_standing" in op or (as_member and _subject(op)):
             return False
-        role = self.participants.get(author)
+        role = as_member or self.participants.get(author)
         if role and op == {"set_participant": {"address": author, "role": "OWNER"}}:
             return not any(map(self._is_present, _RANKS[_RANKS.index(role) + 1:]))
         if role == "OWNER" or (role and op.get("remove_participant") == author):
             return True
-        return role in ("CONTRIBUTOR", "EDITOR") and self._allows_below_owner(author, op)
+        return role in ("CONTRIBUTOR", "EDITOR") and self._allows_below_owner(author, role, op)
 
-    def _allows_below_owner(self, author: str, op: Json) -> bool:
-        is_editor = self.participants[author] == "EDITOR"
+    def _allows_below_owner(self, author: str, role: str | None, op: Json) -> bool:
+        is_editor = role == "EDITOR"
         attributes = dict(self._attributes)
         match op:
             case {"add_message": _}:

@@ -32,7 +32,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The active format, and upgrades that roll](active-format.md) | |
 | [Rule levels](rule-levels.md) | A delta can now imply the wish: [keeping-order](keeping-order.md). |
 | [Contributors, locks and restrictions](keeping-order.md) | |
-| [Continuing a crowd, and what groups still need](crowds-carry-on.md) | |
+| [Continuing a crowd](crowds-carry-on.md) | |
+| [Groups as participants](groups.md) | |
 | [Shards: keys, parts and splits](shards-and-splits.md) | |
 | [More than three nodes: the map, moves and placing](moving-seats.md) | |
 | [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |

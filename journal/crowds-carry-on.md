@@ -1,4 +1,4 @@
-# Continuing a crowd, and what groups still need
+# Continuing a crowd
 
 ## Problem
 
@@ -32,13 +32,7 @@ Any reader can continue a conversation, so heirs cannot be free without bound. A
 Each write is let past the limit by its conversation, writer and operations, and only while it is under way. A writer's id can be computed, so a socket could otherwise have slipped in other guests.
 For the same reason a repeat is counted again, since a creation that looks like a first try can be written by hand.
 
-## Not built: groups, joining and reactions
+## What a later level needs
 
-Nothing of these exists, so they are not in rule level 2. A crowd is still a list of at most 50,000 addresses. The order that seems best:
-
-1. Send all access through `ledger.Access`, and give shards their accounts' groups.
-2. Groups that only read: one participant and one inbox row for each.
-3. Writing through a group, and bans. A ban can be one more key of `Controls`.
-4. Open conversations and links, then reactions.
-
+[Groups](groups.md) came afterwards. Links and reactions did not.
 Each new operation needs only a line in `Levels.toRead`. The [implied wish](keeping-order.md#who-asks-for-the-level) and the guards for older nodes go by that. `Members.outrun`, `Raising` and `Appender` still assume that there are two levels.

@@ -59,3 +59,17 @@ class ControlsTest(unittest.TestCase):
             self.refuses(BOB, setting(key))
             self.apply(ANN, setting(key), op)
             self.refuses(BOB, op)
+
+    def test_a_member_has_its_groups_role_unless_banned(self) -> None:
+        self.refuses(ANN, give("_all@c.test", "EDITOR"), "outdated")
+        self.setUp()
+        self.apply(HOST, *RAISE)
+        self.apply(BOB, give("_all@c.test", "CONTRIBUTOR"))
+        self.apply(CAT, {"add_message": {"id": 2}})
+        self.refuses(CAT, typing(1))
+        self.apply(BOB, give("_g.sre@c.test", "EDITOR"))
+        self.apply(CAT, typing(1))
+        self.refuses(CAT, give(CAT, "EDITOR"))
+        self.refuses("dan@d.test", typing(1), "not_participant")
+        self.apply(ANN, setting(f"!ban.{CAT}"))
+        self.refuses(CAT, typing(1), "not_participant")

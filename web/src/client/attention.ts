@@ -21,4 +21,6 @@ export interface Attention extends Choices {
   readonly title?: string;
   readonly readVersion: number;
   readonly mention?: Mention;
+  /** Whether the account has joined it as an open conversation. */
+  readonly joined?: boolean;
 }

@@ -65,7 +65,15 @@ export interface InboxQuery {
   readonly mentioned?: boolean;
   /** Only archived ones, or only the others. */
   readonly archived?: boolean;
+  /** Those that the account can join, in place of its inbox. */
+  readonly open?: boolean;
   readonly limit: number;
+}
+
+/** A group that can be a participant. Only one of the directory has a name. */
+export interface PublishedGroup {
+  readonly address: string;
+  readonly name?: string;
 }
 
 export interface InboxPage {
@@ -338,6 +346,16 @@ export class HttpApi {
   async choose(conversation: string, choices: Choices, version?: number): Promise<void> {
     const body = { ...choices, version };
     await this.call(`conversations/${conversation}/attention`, { method: "PATCH", body });
+  }
+
+  /** Puts an open conversation into the account's inbox, or takes it out. */
+  async join(conversation: string, joined = true): Promise<void> {
+    await this.call(`conversations/${conversation}/joined`, { method: joined ? "PUT" : "DELETE" });
+  }
+
+  /** The groups of the account's domain that it may add to a conversation. */
+  async groups(): Promise<readonly PublishedGroup[]> {
+    return (await this.json<{ groups: PublishedGroup[] }>("groups")).groups;
   }
 
   /** What a browser subscribes to Web Push with, unless the server sends none. */

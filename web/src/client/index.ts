@@ -13,6 +13,7 @@ export * from "./document/controls";
 export { Edits, newMessage, spansOf } from "./document/edits";
 export * from "./document/files";
 export { addLeadingMarker, firstLineMarker } from "./document/first-line";
+export * from "./document/groups";
 export { ANCHOR_MARKER, Item, itemsOf, LINE_MARKER } from "./document/item";
 export { checkRoom, LimitError } from "./document/limits";
 export { LocalDocument } from "./document/local-document";

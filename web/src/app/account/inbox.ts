@@ -4,6 +4,7 @@ import {
   type HttpApi,
   type InboxEntry,
   type InboxPage,
+  isGroup,
   Listeners,
 } from "../../client";
 import { describe } from "../ui/explanations";
@@ -20,6 +21,7 @@ const FILTERS = {
   Unread: { unread: true },
   Mentions: { mentioned: true },
   Archived: { archived: true },
+  Browse: { open: true },
 };
 
 export type InboxTab = keyof typeof FILTERS;
@@ -169,7 +171,9 @@ export class Inbox {
   /** The people in the conversations that are listed, the latest first. */
   people(): string[] {
     const entries = this.view.peek()?.entries ?? [];
-    const present = entries.flatMap((it) => it.participants.filter(({ status }) => !status));
+    const present = entries.flatMap((it) =>
+      it.participants.filter(({ address, status }) => !status && !isGroup(address)),
+    );
     return [...new Set(present.map(({ address }) => address))];
   }
 

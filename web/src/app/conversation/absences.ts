@@ -1,7 +1,13 @@
 // Participants whose address nobody may be behind.
 import { type Signal, signal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
-import { type Absence, type Conversation, domainOf, type ParticipantList } from "../../client";
+import {
+  type Absence,
+  type Conversation,
+  domainOf,
+  isGroup,
+  type ParticipantList,
+} from "../../client";
 import type { Session } from "../account/session";
 import { Throttle } from "../ui/throttle";
 import { isCrowded } from "./crowds";
@@ -35,7 +41,9 @@ export function isPresent(absence: Absence | undefined): boolean {
 
 export function describeAbsence(address: string, absence: Absence): string {
   return {
-    unknown: "No such account",
+    unknown: isGroup(address)
+      ? `${domainOf(address)} has no such group, or does not let it be added so`
+      : "No such account",
     disabled: "Account disabled",
     undelivered: `Not delivered to ${domainOf(address)}`,
     outdated: `${domainOf(address)} needs to upgrade Lattice`,

@@ -1,4 +1,4 @@
-import { domainOf, isAddress, userOf } from "../../client";
+import { domainOf, isAddress, isGroup, userOf } from "../../client";
 import type { Session } from "../account/session";
 
 export const LOOK_UP_MS = 2000;
@@ -31,7 +31,7 @@ export function parseAddresses(input: string): { addresses: string[]; error?: st
     .split(SEPARATORS)
     .filter((word) => word !== "");
   const addresses = words.map((word) => (word.includes("@") ? canonical(word.toLowerCase()) : ""));
-  const wrong = words[addresses.findIndex((address) => !isAddress(address))];
+  const wrong = words[addresses.findIndex((address) => !isAddress(address) && !isGroup(address))];
   if (wrong === undefined) return { addresses: [...new Set(addresses)] };
   const error = `“${wrong}” is not an address. Write it like name@example.org, or Name <name@example.org>.`;
   return { addresses: [], error };
@@ -46,7 +46,8 @@ export function parseBlocked(
   const { addresses } = parseAddresses(text);
   const anyone = canonical(`anyone@${text.replace(/^@/, "").toLowerCase()}`);
   const domain = domainOf(anyone);
-  if (addresses[0] && addresses.length === 1) return { target: addresses[0] };
+  if (addresses[0] && addresses.length === 1 && !isGroup(addresses[0]))
+    return { target: addresses[0] };
   if (isAddress(anyone) && (domain.includes(".") || known.includes(domain)))
     return { target: domain };
   return {

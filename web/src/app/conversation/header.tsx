@@ -15,7 +15,7 @@ import {
   Users,
   Webhook,
 } from "lucide-preact";
-import { type Conversation, type ExportFormat } from "../../client";
+import { type Conversation, type ExportFormat, isGroup } from "../../client";
 import { type Session, useSession } from "../account/session";
 import { attentionItems } from "../shell/attention-items";
 import { hrefOf, navigate } from "../shell/route";
@@ -28,6 +28,7 @@ import { toast, toastError } from "../ui/toasts";
 import { absencesIn, isPresent } from "./absences";
 import { withEveryone } from "./crowds";
 import { EraseDialog } from "./erasure";
+import { OpenBanner } from "./groups";
 import { HereNow } from "./here-now";
 import { EraseMessagesDialog } from "./message-erasure";
 import { isGone, plainText } from "./outline";
@@ -107,12 +108,13 @@ export function Header({ stage, conversation }: { stage: Stage; conversation: Co
           openDialog(<SuccessorDialog conversation={conversation} />),
         ),
     },
-    isOpen && {
-      label: "Leave conversation",
-      icon: LogOut,
-      danger: true,
-      run: () => withEveryone(conversation, () => leave(session, conversation)),
-    },
+    isOpen &&
+      conversation.document?.participants.has(session.address) === true && {
+        label: "Leave conversation",
+        icon: LogOut,
+        danger: true,
+        run: () => withEveryone(conversation, () => leave(session, conversation)),
+      },
     isOpen &&
       conversation.canEdit && {
         label: "Erase messages",
@@ -182,7 +184,7 @@ export function Banners({ stage, conversation }: { stage: Stage; conversation: C
           answers. Still only the people here can see it.
         </p>
       )}
-      <OriginBanner attributes={attributes} />
+      <OpenBanner conversation={conversation} /> <OriginBanner attributes={attributes} />
       <SuccessorBanner conversation={conversation} />
       {summary && !isGone(summary) && (
         <button class="banner" onClick={() => stage.reveal(summary.id)}>
@@ -222,7 +224,9 @@ function leave({ address, inbox }: Session, conversation: Conversation): void {
   }
   const text =
     others.length > 0
-      ? "You can come back only if someone adds you again."
+      ? others.some(([other]) => isGroup(other))
+        ? "You keep only what a group that you are in gives you."
+        : "You can come back only if someone adds you again."
       : "Nobody else is in it, so nobody will be able to open it again.";
   confirmThen({ title: "Leave this conversation?", text, action: "Leave" }, () => {
     if (conversation.access === "open")

@@ -1,5 +1,6 @@
 import { useComputed } from "@preact/signals";
 import {
+  Ban,
   Eraser,
   Link,
   Lock,
@@ -26,6 +27,7 @@ import { copyText } from "../ui/toasts";
 import { withEveryone } from "./crowds";
 import { EditedNote } from "./edited-note";
 import { EraseMessagesDialog } from "./message-erasure";
+import { isMember, setBan } from "./groups";
 import { isGone, type Row } from "./outline";
 import { PrivateReplyDialog } from "./private-reply-dialog";
 import type { Stage } from "./stage";
@@ -205,6 +207,13 @@ function Actions(props: RowProps) {
       icon: isLocked ? Pencil : PencilOff,
       run: () => void stage.actions.lock(message, !isLocked),
     },
+    mayLock &&
+      isMember(stage.document, message.author) && {
+        label: `Ban ${message.author}`,
+        icon: Ban,
+        danger: true,
+        run: () => void setBan(stage.session.api, stage.id, message.author, true),
+      },
     { label: "Copy link", icon: Link, run: () => copyText(link().href) },
     mayChange && {
       label: "Delete",

@@ -1,6 +1,6 @@
 import { X } from "lucide-preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { type Absence, type Conversation, hostOf, type Role } from "../../client";
+import { type Absence, type Conversation, hostOf, isGroup, type Role } from "../../client";
 import { nameOf } from "../account/names";
 import { useSession } from "../account/session";
 import { Address, Avatar, IconButton, onFirstClick } from "../ui/controls";
@@ -8,6 +8,7 @@ import { Dialog, FormError, submitted, closeDialog, openDialog } from "../ui/dia
 import { explainRefusal } from "../ui/explanations";
 import { absencesIn, describeAbsence, participantListOf, useParticipantList } from "./absences";
 import { parseAddresses } from "./addresses";
+import { Bans } from "./groups";
 import { HistoryChoice } from "./history-choice";
 import { useInvitation } from "./invitation";
 import { PeopleField } from "./people-field";
@@ -66,7 +67,9 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     .sort(([a], [b]) => a.localeCompare(b));
 
   const isPresent = (role: Role) =>
-    [...participants].some(([address, held]) => held === role && !absences.has(address));
+    [...participants].some(
+      ([address, held]) => held === role && !absences.has(address) && !isGroup(address),
+    );
   const mayTakeOver =
     conversation.access === "open" &&
     participantListOf(conversation).value?.orphaned &&
@@ -76,6 +79,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
     // Someone whose account was made after their invitation needs another.
     const known = addresses.find((address) => participants.has(address) && !absences.has(address));
     if (known) return `${known} is in this conversation already.`;
+    if (role === "owner" && addresses.some(isGroup)) return "A group cannot be an owner.";
     const owner = addresses.find((address) => !roles.includes(participants.get(address) ?? role));
     return owner && `${owner} was invited as an owner, so only an owner can invite them again.`;
   };
@@ -182,7 +186,8 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
                   onKeyDown={openBeforeChoosing}
                   onChange={({ currentTarget }) => setRole(address, roleFrom(currentTarget.value))}
                 >
-                  {options}
+                  {" "}
+                  {options.filter(({ key }) => key !== "owner" || !isGroup(address))}
                 </select>
                 <IconButton
                   icon={X}
@@ -196,7 +201,7 @@ export function PeopleDialog({ conversation }: { conversation: Conversation }) {
           </li>
         ))}
       </ul>
-      <Restrictions conversation={conversation} />
+      <Restrictions conversation={conversation} /> <Bans conversation={conversation} />
       <p class="note">
         Hosted by {hostOf(conversation.id)}, which enforces these roles. A contributor changes only
         their own messages.

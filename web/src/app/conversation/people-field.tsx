@@ -1,15 +1,19 @@
 import { Users } from "lucide-preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { GroupName, Named } from "../../client";
+import { type GroupName, type Named, userOf } from "../../client";
 import { nameOf } from "../account/names";
 import { useSession } from "../account/session";
 import { Address, moveFocus } from "../ui/controls";
+import { describeGroup } from "../ui/names";
 import { GroupMembers } from "./group-members";
+import { useAddableGroups } from "./groups";
 import { unfinished, useCompletions } from "./suggestions";
 
 const MAX_SUGGESTIONS = 10;
 const MAX_UNASKED = 3;
 const MAX_GROUPS = 2;
+/** Fewer letters would offer everyone to whoever begins a name. */
+const LEAST_FOR_GROUPS = 3;
 
 interface Props {
   readonly label: string;
@@ -20,6 +24,13 @@ interface Props {
   readonly initial?: string;
   readonly required?: boolean;
   readonly autofocus?: boolean;
+}
+
+function hasWord(text: string, start: string): boolean {
+  return (
+    ` ${text.toLowerCase().replaceAll(/[._]/g, " ")}`.includes(` ${start}`) ||
+    text.startsWith(start)
+  );
 }
 
 /** A form's field "people": a list of addresses, with suggestions for the one being typed. */
@@ -49,8 +60,20 @@ export function PeopleField({ label, known, isIn, initial = "", required, autofo
     .filter((address) => `${address} ${nameOf(address) ?? ""}`.toLowerCase().includes(typing))
     .slice(0, typing ? MAX_SUGGESTIONS : undefined)
     .map((address): Named => ({ address }));
+  const published = useAddableGroups(isIn && typing.length >= LEAST_FOR_GROUPS ? api : undefined)
+    .map(({ address, name }): Named => ({
+      address,
+      name: name ? `${name}, as one group` : describeGroup(address),
+    }))
+    .filter(
+      ({ address, name = "" }) =>
+        typing.length >= LEAST_FOR_GROUPS &&
+        [userOf(address), name.replace(/ at \S+$/, "")].some((it) => hasWord(it, typing)),
+    );
   const people = [
-    ...new Map([...near, ...(found?.people ?? [])].map((it) => [it.address, it])).values(),
+    ...new Map(
+      [...near, ...(found?.people ?? []), ...published].map((it) => [it.address, it]),
+    ).values(),
   ]
     .filter(({ address }) => !isIn?.(address) && !words.includes(address))
     .slice(0, typing ? MAX_SUGGESTIONS : MAX_UNASKED);

@@ -2,6 +2,7 @@ import { type Conversation, HttpError } from "../../client";
 import type { Session } from "../account/session";
 import { isUnanswered } from "../ui/explanations";
 import { parseParent, type Route } from "../shell/route";
+import { mayTakePart } from "./groups";
 
 /**
  * What a private reply answers. Anyone can set the attribute, so where the server has listed the
@@ -29,9 +30,8 @@ export async function findOutsider(
   if (!parent) return undefined;
   try {
     const { participants } = await session.api.participants(parent);
-    const outsider = addresses.find(
-      (address) => !participants.some((it) => it.address === address),
-    );
+    const listed = participants.map(({ address }) => address);
+    const outsider = addresses.find((address) => !mayTakePart(listed, address));
     return outsider && `${outsider} is not in the conversation that this replies to.`;
   } catch (error) {
     if (error instanceof HttpError && error.status === 404)

@@ -4,6 +4,7 @@ import { navigate } from "../shell/route";
 import { closeDialog, Dialog, DialogForm } from "../ui/dialog";
 import { titleOf } from "../ui/names";
 import { parseAddresses } from "./addresses";
+import { mayTakePart } from "./groups";
 import { PeopleField } from "./people-field";
 import type { Stage } from "./stage";
 
@@ -15,7 +16,9 @@ export function PrivateReplyDialog({ stage, message }: { stage: Stage; message: 
   const [error, setError] = useState<string>();
   const submit = (field: (name: string) => string) => {
     const { addresses, error } = parseAddresses(field("people"));
-    const outsider = addresses.find((address) => !document.participants.has(address));
+    const outsider = addresses.find(
+      (address) => !mayTakePart([...document.participants.keys()], address),
+    );
     setError(error ?? (outsider && `${outsider} is not in this conversation.`));
     if (error || outsider || !conversation) return;
     const title = [...titleOf(document.attributes.get("title"))].slice(0, MAX_TITLE_CHARS).join("");
@@ -31,7 +34,7 @@ export function PrivateReplyDialog({ stage, message }: { stage: Stage; message: 
       <DialogForm action="Start private reply" error={error} onSubmit={submit}>
         <PeopleField
           label="With"
-          known={[...document.participants.keys()].filter((address) => address !== session.address)}
+          known={[...stage.participants()].filter((address) => address !== session.address)}
           initial={message.author === session.address ? "" : `${message.author}, `}
           required
           autofocus

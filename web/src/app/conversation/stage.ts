@@ -21,6 +21,7 @@ import { announce, toastError } from "../ui/toasts";
 import type { VirtualList } from "../ui/virtual-list";
 import { unseenCalls } from "./calls";
 import { holdStill } from "./hold-still";
+import { peopleIn } from "./groups";
 import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
 import type { Scene } from "./scene";
@@ -150,7 +151,7 @@ export class Stage implements EditorHost, Scene {
   }
 
   participants(): Iterable<string> {
-    return this.document.participants.keys();
+    return peopleIn(this.document);
   }
 
   nameOf(address: string): string {

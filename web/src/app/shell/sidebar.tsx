@@ -47,11 +47,12 @@ const NOTHING: Readonly<Record<InboxTab, string>> = {
   Unread: "Nothing is unread.",
   Mentions: "No unread mentions.",
   Archived: "Nothing is archived.",
+  Browse: "No conversation is open to everyone in your organisation.",
 };
 
 function whyEmpty({ query, tab }: InboxView): string {
   if (!query) return NOTHING[tab];
-  return tab === "All"
+  return tab === "All" || tab === "Browse"
     ? `Nothing matches “${query}”.`
     : `Nothing under ${tab} matches “${query}”. Choose All to search everything.`;
 }

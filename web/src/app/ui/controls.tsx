@@ -1,7 +1,7 @@
-import type { LucideIcon } from "lucide-preact";
+import { type LucideIcon, Users } from "lucide-preact";
 import type { ButtonHTMLAttributes } from "preact";
 import { nameOf } from "../account/names";
-import { hueOf } from "./names";
+import { describeGroup, hueOf } from "./names";
 
 const IS_APPLE = /Mac|iPhone|iPad/.test(navigator.userAgent);
 const KEY_NAMES: Readonly<Record<string, string>> = {
@@ -43,13 +43,19 @@ export function Avatar({ address, here }: { address: string; here?: boolean }) {
       title={name ? `${name} (${address})` : address}
       aria-hidden="true"
     >
-      {[...(name ?? address)][0]}
+      {describeGroup(address) ? <Users /> : [...(name ?? address)][0]}
     </span>
   );
 }
 
 /** Always with the domain: anyone can be `alice` on a server of their own. */
-export function Address({ address, name = nameOf(address) }: { address: string; name?: string }) {
+export function Address({
+  address,
+  name = nameOf(address) ?? describeGroup(address),
+}: {
+  address: string;
+  name?: string;
+}) {
   if (name)
     return (
       <span class="address named">

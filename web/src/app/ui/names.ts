@@ -1,4 +1,4 @@
-import { type Role, userOf } from "../../client";
+import { domainOf, isGroup, type Role, userOf } from "../../client";
 
 /** Far enough apart to tell at a glance. */
 const HUES = [25, 60, 135, 170, 205, 250, 290, 325, 355, 100];
@@ -19,8 +19,18 @@ export function titleOf(title: string | undefined): string {
   return title?.trim() ? title : "Untitled conversation";
 }
 
+/** What a group's address means, if it is one. */
+export function describeGroup(address: string): string | undefined {
+  if (!address.startsWith("_") || !isGroup(address)) return undefined;
+  const [name, domain] = [userOf(address), domainOf(address)];
+  if (name === "_all") return `Everyone at ${domain}`;
+  return name === "_open" ? `Open to everyone at ${domain}` : `${name.slice(3)} at ${domain}`;
+}
+
 /** The name alone, unless one of the others has it too, on another domain. */
 export function nameAmong(address: string, others: Iterable<string>): string {
+  const group = describeGroup(address);
+  if (group) return group;
   const name = userOf(address);
   for (const other of others) if (other !== address && other.startsWith(`${name}@`)) return address;
   return name;

@@ -1,6 +1,7 @@
 import { isAddress } from "../names";
 import { type Attributes, NO_ATTRIBUTES, patcher, sameAttributes } from "./attributes";
-import { isControl, lockKey, type Restriction, restrictionKey } from "./controls";
+import { banKey, isControl, lockKey, type Restriction, restrictionKey } from "./controls";
+import { isGroup } from "./groups";
 import { type Item, itemsOf, Masks } from "./item";
 import { checkAttributes, checkRoom, checkText, LIMITS, stepBytes } from "./limits";
 import type { LocalDocument, LocalOp } from "./local-document";
@@ -105,9 +106,14 @@ export class Edits {
     this.control(restrictionKey(what), restricted);
   }
 
+  /** Says whether the conversation's groups admit someone. Only an owner may. */
+  ban(address: string, banned: boolean): void {
+    this.control(banKey(address), banned);
+  }
+
   private control(key: string, on: boolean): void {
     if (this.document.participants.get(this.author) !== "owner")
-      throw new RangeError("Only an owner may lock or restrict.");
+      throw new RangeError("Only an owner may lock, ban or restrict.");
     this.setAttribute(key, on ? "1" : "");
   }
 
@@ -251,11 +257,13 @@ export class Edits {
 
 export function checkParticipant(address: string, role: Role): void {
   checkAddress(address);
+  if (role === "owner" && isGroup(address)) throw new RangeError("A group cannot be an owner.");
   if (!ROLES.includes(role)) throw new RangeError(`A role is one of ${ROLES.join(", ")}.`);
 }
 
 function checkAddress(address: string): void {
-  if (!isAddress(address)) throw new RangeError("An address must be a lower-case name@domain.");
+  if (!isAddress(address) && !isGroup(address))
+    throw new RangeError("An address must be a lower-case name@domain.");
 }
 
 /** A message that is in no document until `Edits.addMessage` adds it. */

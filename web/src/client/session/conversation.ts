@@ -1,6 +1,7 @@
 import { loadAuthorships, noteAuthorship } from "../document/authorship";
 import { decodeChange } from "../document/codec";
 import { checkParticipant, Edits } from "../document/edits";
+import { groupsIn, roleIn } from "../document/groups";
 import { LocalDocument } from "../document/local-document";
 import { lockKey, type Restriction, restrictionKey } from "../document/controls";
 import type { Message } from "../document/message";
@@ -54,6 +55,8 @@ export class Conversation {
   host: HostStatus = { state: "live" };
   /** The authors' domains whose roots the account's server has only the host's word for. */
   vouched: readonly string[] = [];
+  /** The groups of its domain's directory through which the account takes part. */
+  groups: readonly string[] = [];
   /** Whether an erasure has left some versions with no signature that the server could check but the host's. */
   isOnHostsWord = false;
   /** Each snapshot or refusal makes a new one, with new messages and items. The old ones take no edits. */
@@ -131,12 +134,12 @@ export class Conversation {
 
   /** Whether this account may add messages. `mayChange`, `mayTick` and `may` say what else. */
   get canEdit(): boolean {
-    return this.ownRole !== "reader";
+    return this.role !== "reader";
   }
 
   mayChange(message: Message): boolean {
     const isOwn = message.author === this.parts.address;
-    return this.mayTick(message) && (isOwn || this.ownRole !== "contributor");
+    return this.mayTick(message) && (isOwn || this.role !== "contributor");
   }
 
   mayTick(message: Message): boolean {
@@ -144,16 +147,21 @@ export class Conversation {
   }
 
   may(what: Restriction): boolean {
-    const isEnough = what === "everyone" || this.ownRole !== "contributor";
+    const { document } = this;
+    if (what === "invite" && !document?.participants.has(this.parts.address)) return false;
+    if (what === "everyone" && document && groupsIn(document).length > 0)
+      return this.role === "owner";
+    const isEnough = what === "everyone" || this.role !== "contributor";
     return this.canEdit && isEnough && this.isFreeOf(restrictionKey(what));
   }
 
   private isFreeOf(control: string): boolean {
-    return this.ownRole === "owner" || !this.document?.attributes.has(control);
+    return this.role === "owner" || !this.document?.attributes.has(control);
   }
 
-  private get ownRole(): Role {
-    const role = this.document?.participants.get(this.parts.address);
+  /** The account's own, or else the highest of its groups. */
+  get role(): Role {
+    const role = this.document && roleIn(this.document, this.parts.address, this.groups);
     return this.access === "open" && role ? role : "reader";
   }
 
@@ -363,6 +371,7 @@ export class Conversation {
     if (this.hasStatus) return;
     this.host = { state: "live" };
     this.vouched = [];
+    this.groups = [];
     this.isOnHostsWord = false;
   }
 
@@ -439,9 +448,10 @@ export class Conversation {
   }
 
   receiveStatus(status: wire.Status): void {
-    const { state, version, target, reason, vouched } = status;
+    const { state, version, target, reason, vouched, groups } = status;
     this.hasStatus = true;
     this.vouched = vouched;
+    this.groups = groups;
     this.isOnHostsWord = status.hostsWordThrough > 0;
     if (state === wire.Status_State.CATCHING_UP) {
       this.host = { state: "catchingUp", version: Number(version), target: Number(target) };

@@ -16,6 +16,7 @@ import org.lattice.cli.operate.ExportCommand;
 import org.lattice.cli.operate.FindTextCommand;
 import org.lattice.cli.operate.FinishUpgradeCommand;
 import org.lattice.cli.operate.FoundCommand;
+import org.lattice.cli.operate.GroupsCommand;
 import org.lattice.cli.operate.HoldsCommand;
 import org.lattice.cli.operate.MayStopCommand;
 import org.lattice.cli.operate.NodesCommand;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
       FoundCommand.class,
       StatusCommand.class,
       AccountsCommand.class,
+      GroupsCommand.class,
       OperatorsCommand.class,
       NodesCommand.class,
       SplitCommand.class,

@@ -131,9 +131,15 @@ public final class Editor {
     return control(Controls.restrict(what, restricted));
   }
 
+  /** Says whether the conversation's groups admit someone. Only an owner may. */
+  public Editor ban(String address, boolean banned) {
+    return control(Controls.ban(address, banned));
+  }
+
   private Editor control(Op.SetAttribute set) {
     checkState(
-        document().role(document().author()) == Role.OWNER, "only an owner may lock or restrict");
+        document().role(document().author()) == Role.OWNER,
+        "only an owner may lock, ban or restrict");
     return setAttribute(set.key(), set.value());
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Change;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.MalformedException;
 import org.lattice.document.Op;
@@ -125,6 +126,11 @@ public final class OpenConversation {
    */
   public Status status() {
     return status;
+  }
+
+  /** The account's own role, or else the highest of its {@linkplain Group groups}. */
+  public @Nullable Role role() {
+    return Group.roleOf(document(), client.address(), status.getGroupsList());
   }
 
   /**
@@ -477,7 +483,8 @@ public final class OpenConversation {
     if (next.getState() != Status.State.LIVE
         || status.getState() != Status.State.LIVE
         || next.getHostsWordThrough() != status.getHostsWordThrough()
-        || !next.getVouchedList().equals(status.getVouchedList())) {
+        || !next.getVouchedList().equals(status.getVouchedList())
+        || !next.getGroupsList().equals(status.getGroupsList())) {
       status = next;
       listener.statusChanged(next);
     }

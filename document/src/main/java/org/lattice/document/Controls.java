@@ -6,14 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The attributes by which owners keep order, from {@linkplain Levels#SECOND rule level 2}: each
- * {@link Restriction}, and a lock for each message that only owners may change. Their keys start
- * with a character that the first level does not allow, so nobody can have set one before.
+ * {@link Restriction}, a lock for each message that only owners may change, and a ban for each
+ * person whom no {@link Group} admits. Their keys start with a character that the first level does
+ * not allow, so nobody can have set one before.
  */
 public final class Controls {
   static final char PREFIX = '!';
 
   private static final String ON = "1";
   private static final String LOCK = PREFIX + "lock.";
+  private static final String BAN = PREFIX + "ban.";
   private static final Pattern LOCK_KEY = Pattern.compile(Pattern.quote(LOCK) + "[1-9][0-9]{0,15}");
   private static final Attributes TICK = Attributes.of("checked", ON);
   private static final Attributes UNTICK = Attributes.of("checked", "");
@@ -26,6 +28,23 @@ public final class Controls {
 
   public static Op.SetAttribute restrict(Restriction what, boolean on) {
     return new Op.SetAttribute(what.key(), on ? ON : "");
+  }
+
+  /** It does nothing while the person is listed. */
+  public static Op.SetAttribute ban(String address, boolean on) {
+    return new Op.SetAttribute(BAN + address, on ? ON : "");
+  }
+
+  /** The person whom an operation bans or lets back, if it does that. */
+  public static @Nullable String bannedBy(Op op) {
+    return op instanceof Op.SetAttribute set && set.key().startsWith(BAN)
+        ? set.key().substring(BAN.length())
+        : null;
+  }
+
+  public static boolean isBanned(Document document, String address) {
+    Attributes attributes = document.ownAttributes();
+    return attributes.hasControls() && attributes.get(BAN + address) != null;
   }
 
   public static boolean isLocked(Document document, long message) {
@@ -52,6 +71,7 @@ public final class Controls {
     }
     return (value.isEmpty() || value.equals(ON))
         && (LOCK_KEY.matcher(key).matches()
+            || (key.startsWith(BAN) && Names.isAddress(key.substring(BAN.length())))
             || Arrays.stream(Restriction.values()).anyMatch(one -> one.key().equals(key)));
   }
 
@@ -88,7 +108,7 @@ public final class Controls {
     String key = set.key();
     if (isKey(key)) {
       throw forbidden(
-          "Only an owner may lock messages, set retention, or choose what only owners may do.");
+          "Only an owner may lock messages, ban people, set retention, or choose what only owners may do.");
     }
     if (set.value().isEmpty() && attributes.get(key) == null) {
       return;

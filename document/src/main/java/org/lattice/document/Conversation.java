@@ -1,13 +1,17 @@
 package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,7 @@ public final class Conversation extends Document implements Roster {
   private static final int EDITOR_BYTES = 80;
   private static final int WORK_PER_BYTE = 3;
   private static final int WRITER_BULK = 64;
+  private static final int MOST_WITH_GROUPS = 1_000_000;
 
   /** Where a history ends. */
   record Head(int version, ByteString hash, long keyTimeMillis) {}
@@ -36,6 +41,7 @@ public final class Conversation extends Document implements Roster {
   private long packedWeight;
 
   private boolean asSecondRelease;
+  private @Nullable Collection<String> namedGroups;
   private @Nullable ByteString content;
   private @Nullable ByteString crowdsContent;
   private @Nullable ByteString authorships;
@@ -191,6 +197,14 @@ public final class Conversation extends Document implements Roster {
   public void limitLooseBytes(long bytes) {
     mostLooseBytes = bytes;
     packedWeight = weight();
+  }
+
+  /**
+   * For the host: the groups of its directory that the next author's domain says that they are in.
+   * With null it may be any, which is all that a follower can check.
+   */
+  public void limitGroups(@Nullable Collection<String> named) {
+    namedGroups = named;
   }
 
   boolean isShortOfRoom() {
@@ -373,6 +387,47 @@ public final class Conversation extends Document implements Roster {
   @Override
   public @Nullable Role role(String address) {
     return participants.role(address);
+  }
+
+  /** A person's own role, or else the highest that their domain can give them by its groups. */
+  public @Nullable Role mostRole(String person) {
+    Role role = role(person);
+    return role != null ? role : roleAsMember(person);
+  }
+
+  @Nullable Role roleAsMember(String person) {
+    if (!participants.hasGroups() || Names.isServer(person)) {
+      return null;
+    }
+    Role most = null;
+    for (var group : participants.groupsAt(Names.domainOf(person)).entrySet()) {
+      if ((most == null || group.getValue().compareTo(most) > 0)
+          && (namedGroups == null
+              || !Group.isNamed(group.getKey())
+              || namedGroups.contains(group.getKey()))) {
+        most = group.getValue();
+      }
+    }
+    return most == null || Controls.isBanned(this, person) ? null : most;
+  }
+
+  public boolean hasGroups() {
+    return participants.hasGroups();
+  }
+
+  /** The persons who are listed, and those who have written and may still be in a group. */
+  public Set<String> people() {
+    Set<String> listed = participants().keySet();
+    return hasGroups()
+        ? Stream.concat(listed.stream(), authors().stream())
+            .filter(one -> !Group.is(one) && mostRole(one) != null)
+            .collect(toCollection(TreeSet::new))
+        : listed;
+  }
+
+  /** How many people can be taking part. */
+  public int mostPeople() {
+    return hasGroups() ? MOST_WITH_GROUPS : participants.count();
   }
 
   @Override

@@ -84,6 +84,7 @@ final class Draft {
       throws Refusal {
     String author = delta.writer().author();
     Role role = writer.role(author, conversation.participants);
+    role = role != null ? role : conversation.roleAsMember(author);
     if (role != null) {
       return role;
     }
@@ -175,13 +176,18 @@ final class Draft {
       throw new Refusal(
           Refusal.OUTDATED,
           conversation.version() == 0
-              ? "Create the conversation first. Then add contributors, locks and restrictions."
-              : "The conversation's rule level has no contributors, locks or restrictions.");
+              ? "Create the conversation first. Then add contributors, groups and controls."
+              : "The conversation's rule level has no contributors, groups or controls.");
     }
   }
 
   private void stageRole(Role actor, String address, @Nullable Role role) throws Refusal {
     if (roles == null) {
+      if (conversation.version() > 0 && conversation.role(delta.writer().author()) == null) {
+        throw new Refusal(
+            Refusal.FORBIDDEN,
+            "You take part through a group, and so cannot leave, or add, change or remove people.");
+      }
       roles = new RoleChanges(conversation.participants);
     }
     boolean restricted = Controls.restricts(attributes, Restriction.INVITE);

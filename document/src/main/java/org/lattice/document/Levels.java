@@ -66,11 +66,18 @@ public final class Levels {
       Op op = ops.get(i);
       if (isOutdatedStanding(op)
           || (op instanceof Op.SetAttribute set && Controls.isKey(set.key()))
-          || (op instanceof Op.SetParticipant given && given.role() == Role.CONTRIBUTOR)) {
+          || (op instanceof Op.SetParticipant given && given.role() == Role.CONTRIBUTOR)
+          || isOfGroup(op)) {
         return SECOND;
       }
     }
     return FIRST;
+  }
+
+  private static boolean isOfGroup(Op op) {
+    return (op instanceof Op.SetParticipant given && Group.is(given.address()))
+        || (op instanceof Op.RemoveParticipant removal && Group.is(removal.address()))
+        || (op instanceof Op.SetStanding stated && Group.is(stated.address()));
   }
 
   static boolean isOutdatedStanding(Op op) {

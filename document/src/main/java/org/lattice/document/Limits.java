@@ -46,6 +46,9 @@ public final class Limits {
   /** A conversation's {@link Controls}, besides its other attributes. */
   public static final int CONTROLS = 1024;
 
+  /** In one conversation. */
+  public static final int GROUPS_OF_A_DOMAIN = 32;
+
   public static final int ATTRIBUTE_KEY_BYTES = 64;
   public static final int ATTRIBUTE_VALUE_BYTES = 8 << 10;
 

@@ -36,21 +36,22 @@ public sealed interface Op {
   /** Adds a participant or changes their role. */
   record SetParticipant(String address, Role role) implements Op {
     public SetParticipant {
-      Valid.address(address);
+      Valid.participant(address);
+      checkArgument(role != Role.OWNER || !Group.is(address), "a group cannot be an owner");
     }
   }
 
   /** Removes a participant, if present. */
   record RemoveParticipant(String address) implements Op {
     public RemoveParticipant {
-      Valid.address(address);
+      Valid.participant(address);
     }
   }
 
   /** States whether anyone is behind a participant's address. Only a server may. */
   record SetStanding(String address, Standing standing) implements Op {
     public SetStanding {
-      Valid.address(address);
+      Valid.participant(address);
     }
   }
 

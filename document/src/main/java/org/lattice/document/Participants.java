@@ -18,6 +18,9 @@ final class Participants {
   /** The participants whose standing is not {@link Standing#PRESENT}. */
   private final Map<String, Standing> absent = new TreeMap<>();
 
+  /** By domain. */
+  private final Map<String, Map<String, Role>> groups = new TreeMap<>();
+
   private @Nullable ImmutableSet<String> domains;
   private int owners;
   private long addressBytes;
@@ -33,6 +36,14 @@ final class Participants {
 
   Map<String, Role> after(String address) {
     return roles.tailMap(address, false);
+  }
+
+  boolean hasGroups() {
+    return !groups.isEmpty();
+  }
+
+  Map<String, Role> groupsAt(String domain) {
+    return groups.getOrDefault(domain, Map.of());
   }
 
   /** Above 0, and higher after each change. */
@@ -73,7 +84,11 @@ final class Participants {
         && !roles.isEmpty()
         && (role.compareTo(Role.EDITOR) >= 0
             || roles.entrySet().stream()
-                .noneMatch(one -> one.getValue().compareTo(role) > 0 && !isAbsent(one.getKey())));
+                .noneMatch(
+                    one ->
+                        one.getValue().compareTo(role) > 0
+                            && !isAbsent(one.getKey())
+                            && !Group.is(one.getKey())));
   }
 
   /** Does nothing for someone who is not a participant. */
@@ -104,6 +119,11 @@ final class Participants {
       owners += (role == Role.OWNER ? 1 : 0) - (before == Role.OWNER ? 1 : 0);
     } else if (role == null) {
       absent.remove(address);
+    }
+    if (Group.is(address)) {
+      Map<String, Role> its = groups.computeIfAbsent(Names.domainOf(address), _ -> new TreeMap<>());
+      its.compute(address, (_, _) -> role);
+      groups.remove(Names.domainOf(address), Map.of());
     }
     if ((before == null) != (role == null)) {
       addressBytes += role == null ? -address.length() : address.length();

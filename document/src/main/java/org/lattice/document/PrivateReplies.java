@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,14 @@ public final class PrivateReplies {
     return Sets.union(reply.participants().keySet(), reply.authors()).stream().sorted().toList();
   }
 
-  public static Optional<String> outsider(Collection<String> addresses, Conversation parent) {
+  /** A reply has no groups. {@code isMember} judges those whom the parent does not list. */
+  public static Optional<String> outsider(
+      Collection<String> addresses, Conversation parent, Predicate<String> isMember) {
     return addresses.stream()
-        .filter(address -> parent.role(address) == null && !Names.isServer(address))
+        .filter(address -> !Names.isServer(address))
+        .filter(
+            address ->
+                Group.is(address) || (parent.role(address) == null && !isMember.test(address)))
         .findFirst();
   }
 }

@@ -12,6 +12,9 @@ final class RoleChanges {
   /** Empty for someone removed. */
   private final Map<String, Optional<Role>> changed = new HashMap<>();
 
+  /** By domain, how many more groups it has than before. */
+  private final Map<String, Integer> moreGroups = new HashMap<>();
+
   private int count;
   private int owners;
 
@@ -60,6 +63,14 @@ final class RoleChanges {
       }
     }
     Budget.check(count, Limits.PARTICIPANTS, "participants in a conversation");
+    if (Group.is(address) && (before == null || role == null)) {
+      String domain = Names.domainOf(address);
+      int more = moreGroups.merge(domain, role == null ? -1 : 1, Integer::sum);
+      Budget.check(
+          participants.groupsAt(domain).size() + (long) more,
+          Limits.GROUPS_OF_A_DOMAIN,
+          "groups of one domain");
+    }
     changed.put(address, Optional.ofNullable(role));
   }
 

@@ -18,6 +18,12 @@ final class Valid {
     checkArgument(Names.isAddress(address), "an address must be a lower-case name@domain");
   }
 
+  static void participant(String address) {
+    if (!Group.isAddress(address)) {
+      address(address);
+    }
+  }
+
   /** Returns the length in UTF-8, which has no form for half a surrogate pair. */
   static int text(String text) {
     try {
@@ -32,7 +38,7 @@ final class Valid {
     if (Controls.isKey(key)) {
       checkArgument(
           Controls.isValid(key, value),
-          "a control is !lock.ID, !invite, !everyone, !title or !summary, set to 1 or to nothing, or !retention, set to from 1 to 36500 days");
+          "a control is !lock.ID, !ban.ADDRESS, !invite, !everyone, !title or !summary, set to 1 or to nothing, or !retention, set to from 1 to 36500 days");
       return key.length() + value.length();
     }
     checkArgument(

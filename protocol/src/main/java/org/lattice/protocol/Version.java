@@ -3,6 +3,7 @@ package org.lattice.protocol;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
+import org.lattice.document.Controls;
 import org.lattice.document.Entry;
 import org.lattice.document.Levels;
 import org.lattice.document.Op;
@@ -38,11 +39,12 @@ public record Version(long number, Entry entry, ByteString hash, @Nullable Proof
 
   /**
    * A domain may read only up to its removal, or to a raise that it cannot follow. So a segment
-   * must end, and be signed, at each one.
+   * must end, and be signed, at each one. So that its person is sent nothing later, it ends at a
+   * ban too.
    */
   public boolean endsSegment() {
     for (Op op : entry.ops()) {
-      if (op instanceof Op.RemoveParticipant) {
+      if (op instanceof Op.RemoveParticipant || Controls.bannedBy(op) != null) {
         return true;
       }
     }

@@ -30,7 +30,10 @@ import org.lattice.domain.proto.PeopleProto.ResourceRow;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.platform.Store;
 
-/** Who is in the groups that provisioning has made. A group gives no access by itself. */
+/**
+ * Who is in the groups that provisioning has made. A group gives no access until it is {@linkplain
+ * PublishedGroups published}.
+ */
 public final class Groups {
   private static final int ROWS_PER_STEP = 128;
 

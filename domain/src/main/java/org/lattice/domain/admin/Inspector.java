@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Names;
@@ -220,6 +221,15 @@ public final class Inspector {
   }
 
   private static List<String> invited(Ledger ledger, String address, String after, int most) {
+    return Stream.concat(Stream.of(address), ledger.groups().everOf(address).stream())
+        .flatMap(participant -> listing(ledger, participant, after, most).stream())
+        .distinct()
+        .sorted()
+        .limit(most)
+        .toList();
+  }
+
+  private static List<String> listing(Ledger ledger, String address, String after, int most) {
     List<String> ids = new ArrayList<>();
     byte[] prefix = Keys.INBOX.of(address);
     ledger

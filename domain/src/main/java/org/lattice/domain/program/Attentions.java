@@ -7,17 +7,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Refusal;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Choices;
 import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.GroupRows;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
 /** What one account has read of a conversation, and has chosen for it. */
 public final class Attentions {
+  /** In one shard. Each page of an inbox names them all to the index. */
+  private static final int MOST_JOINED = 1000;
+
   private final DomainAccess domain;
   private final String address;
   private final String conversation;
@@ -55,6 +62,31 @@ public final class Attentions {
         through,
         check(through).thenCompose(_ -> write(choices)),
         () -> write((ledger, copy) -> choices.command(ledger, address, copy, null)));
+  }
+
+  /** Puts an open conversation into the account's inbox, or takes it out. */
+  public CompletableFuture<Void> join(boolean joined) {
+    // One who has lost the conversation may still leave it.
+    return domain
+        .read(services -> GroupRows.hasJoined(services.ledger().store(), address, conversation))
+        .thenCompose(was -> was && !joined ? completedFuture(0L) : check(0))
+        .thenCompose(_ -> write((ledger, copy) -> joining(ledger, copy, joined)));
+  }
+
+  private @Nullable Command joining(Ledger ledger, ConversationCopy copy, boolean joined) {
+    if (joined == GroupRows.hasJoined(ledger.store(), address, conversation)) {
+      return null;
+    }
+    if (joined && !ledger.access().isOpenTo(copy, address)) {
+      throw new DeniedException(Refusal.FORBIDDEN, "Only an open conversation can be joined.");
+    }
+    if (joined
+        && Stored.names(ledger.store(), Keys.OPEN_JOINED.of(address)).size() >= MOST_JOINED) {
+      throw new DeniedException(
+          Refusal.TOO_LARGE,
+          "You have joined " + MOST_JOINED + " open conversations. Leave one first.");
+    }
+    return Stored.write(GroupRows.joining(address, conversation, joined));
   }
 
   /** An earlier version than before only ends a mark as unread. */

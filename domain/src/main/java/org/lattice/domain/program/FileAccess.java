@@ -67,7 +67,7 @@ public final class FileAccess {
     return reads.document(
         conversation,
         document -> {
-          if (document.role(address) == Role.READER) {
+          if (reads.role(document) == Role.READER) {
             throw new DeniedException(Refusal.FORBIDDEN, "A reader cannot add files.");
           }
           return true;

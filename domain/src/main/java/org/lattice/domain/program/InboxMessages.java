@@ -33,6 +33,7 @@ final class InboxMessages {
             .setMentioned(query.filter().mentioned())
             .setArchived(query.filter().archived())
             .setOthers(query.filter().others())
+            .setOpen(query.filter().open())
             .setCrowded(query.crowded().getAsBoolean())
             .setAfter(encode(stretch.after()))
             .setSinceIndex(stretch.sinceIndex());
@@ -50,7 +51,8 @@ final class InboxMessages {
             question.getUnread(),
             question.getMentioned(),
             question.getArchived(),
-            question.getOthers()),
+            question.getOthers(),
+            question.getOpen()),
         "",
         question.getLimit(),
         question::getCrowded);
@@ -141,6 +143,7 @@ final class InboxMessages {
         .setArchived(attention.archived())
         .setMarkedUnread(attention.markedUnread())
         .setAddedAgain(attention.addedAgain())
+        .setJoined(attention.joined())
         .setTitle(summary.title())
         .setSnippet(summary.snippet())
         .setVersion(summary.version())
@@ -174,7 +177,8 @@ final class InboxMessages {
             entry.getMuted(),
             entry.getArchived(),
             entry.getMarkedUnread(),
-            entry.getAddedAgain()));
+            entry.getAddedAgain(),
+            entry.getJoined()));
   }
 
   private static Mention decode(InboxEntry.Mention mention) {

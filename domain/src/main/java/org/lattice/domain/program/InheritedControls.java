@@ -23,7 +23,7 @@ record InheritedControls(List<Op> creation, List<Op> rest) {
   /**
    * @param originWasRaised its members then follow the level or have been left behind already, be
    *     they known to this host or not
-   * @param moreFollow whether later writes may add contributors too
+   * @param moreFollow whether later writes may add contributors or groups too
    */
   static InheritedControls split(List<Op> ops, boolean originWasRaised, boolean moreFollow) {
     List<Op> creation = new ArrayList<>();

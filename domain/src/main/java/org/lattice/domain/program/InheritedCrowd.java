@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.lattice.document.Crowd;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.Group;
 import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -36,6 +37,7 @@ final class InheritedCrowd {
     addresses = new TreeSet<>(origin.participants().keySet());
     addresses.removeAll(origin.absent().keySet());
     apart.forEach(addresses::remove);
+    addresses.removeIf(Group::is);
   }
 
   /** For the creation, which does not list them, and so needs this to tell requests apart. */

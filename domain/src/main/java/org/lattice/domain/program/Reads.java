@@ -10,8 +10,10 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.Role;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Access;
@@ -214,6 +216,11 @@ public final class Reads {
         .<Started<T>>read(
             conversation, document -> new Started<>(completedFuture(document).thenCompose(work)))
         .thenCompose(Started::result);
+  }
+
+  /** The account's own or its groups', while the document is at hand. */
+  public @Nullable Role role(Conversation document) {
+    return ledger().access().role(ledger().conversation(document.id()), document, address);
   }
 
   /** While the document is at hand. */

@@ -9,10 +9,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
 import org.lattice.document.Refusal;
 import org.lattice.domain.gather.Questions;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.GatherProto.ParentAnswer;
 import org.lattice.domain.proto.GatherProto.ParentQuestion;
 import org.lattice.domain.service.DomainAccess;
@@ -136,7 +138,7 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
             parent,
             (services, document) -> {
               boolean reads = Reads.admits(services, document, address);
-              run(document, reads);
+              run(services.ledger(), document, reads);
               return completedFuture(reads);
             });
   }
@@ -148,7 +150,7 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
   /**
    * A caller who cannot read the parent learns nothing of it. It is empty for one who never could.
    */
-  private void run(Conversation parentDocument, boolean callerReadsIt) {
+  private void run(Ledger ledger, Conversation parentDocument, boolean callerReadsIt) {
     if (!callerReadsIt) {
       if (namesParent) {
         throw new DeniedException(
@@ -160,12 +162,17 @@ record ReplyCheck(String parent, boolean namesParent, List<String> joining) {
       }
       return;
     }
-    PrivateReplies.outsider(joining, parentDocument)
+    ledger
+        .access()
+        .outsider(ledger.conversation(parent), parentDocument, joining)
         .ifPresent(
             outsider -> {
               throw new DeniedException(
                   Refusal.FORBIDDEN,
-                  "This is a private reply, and %s is not in %s.".formatted(outsider, parent));
+                  Group.is(outsider)
+                      ? "A private reply cannot have a group."
+                      : "This is a private reply, and %s is not in %s."
+                          .formatted(outsider, parent));
             });
   }
 

@@ -30,6 +30,7 @@ import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.FrozenConversation;
+import org.lattice.document.Group;
 import org.lattice.document.HistoryChoice;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
@@ -218,7 +219,8 @@ public final class Successor {
                         begin(
                             services,
                             document.freeze(),
-                            Remaining.in(services.ledger(), document))))
+                            InheritedGroups.remainingFor(
+                                services.ledger(), document, caller.address()))))
         // Another try may have got in first, from another version.
         .exceptionallyCompose(
             failure ->
@@ -289,8 +291,38 @@ public final class Successor {
                     ? reads()
                         .at(wish.origin(), version, aside)
                         .thenCompose(
-                            then -> crowd ? resumeCrowd(then, people) : copy(then, people, false))
+                            then -> crowd ? resumeCrowd(then, people) : resumeFew(then, people))
                     : failedFuture(failure));
+  }
+
+  private CompletableFuture<Outcome> resumeFew(FrozenConversation then, Map<String, Role> created) {
+    if (!mayHaveGroups(then)) {
+      return copy(then, created, false);
+    }
+    return remaining()
+        .thenCompose(
+            remaining -> {
+              Map<String, Role> found = InheritedGroups.kept(then, remaining);
+              found.putAll(created);
+              return copy(then, found, false);
+            });
+  }
+
+  private CompletableFuture<Map<String, Role>> remaining() {
+    return reads()
+        .start(
+            wish.origin(),
+            now ->
+                domain.call(
+                    services ->
+                        completedFuture(
+                            InheritedGroups.remainingFor(
+                                services.ledger(), now, caller.address()))));
+  }
+
+  private boolean mayHaveGroups(FrozenConversation origin) {
+    return InheritedGroups.mayFollow(
+        origin, wish.people() == null ? Set.of() : wish.people().keySet());
   }
 
   /** It asks for room again, since anyone can write a creation that looks like a first try. */
@@ -302,18 +334,14 @@ public final class Successor {
               if (!may) {
                 throw secondCrowd();
               }
-              return reads()
-                  .start(
-                      wish.origin(),
-                      now ->
-                          domain.call(
-                              services -> completedFuture(Remaining.in(services.ledger(), now))));
+              return remaining();
             })
         .thenCompose(
             remaining -> {
               Map<String, Role> found = new HashMap<>(remaining);
               found.keySet().removeIf(Predicate.not(crowdOf(then)::has));
               then.participants().forEach((address, role) -> Remaining.lower(found, address, role));
+              found.putAll(InheritedGroups.kept(then, remaining));
               found.putAll(created);
               return copy(then, found, true);
             });
@@ -436,20 +464,25 @@ public final class Successor {
     List<Op> ops = new ArrayList<>();
     attributes.forEach((key, value) -> ops.add(new Op.SetAttribute(key, value)));
     Map<String, Role> others = new TreeMap<>(people);
-    others.remove(caller.address());
-    List<List<Op>> invitations = List.of();
+    others.keySet().removeIf(one -> one.equals(caller.address()) || Group.is(one));
+    List<List<Op>> invitations = new ArrayList<>();
     if (hasCrowd) {
       InheritedCrowd crowd = crowdOf(origin);
       Op mark = InheritedCrowd.mark(digest());
       ops.add(mark);
-      invitations = crowd.writes(people, mark);
+      invitations.addAll(crowd.writes(people, mark));
       others.keySet().removeIf(crowd::has);
+    }
+    if (mayHaveGroups(origin)) {
+      invitations.add(InheritedGroups.write(people));
     }
     others.forEach((address, role) -> ops.add(new Op.SetParticipant(address, role)));
 
     var parts =
         InheritedControls.split(
-            ops, origin.level() > Levels.FIRST, hasCrowd && hasContributors(origin));
+            ops,
+            origin.level() > Levels.FIRST,
+            (hasCrowd && hasContributors(origin)) || mayHaveGroups(origin));
     List<Instalment.Builder> all = new ArrayList<>();
     all.add(instalment(0).setCreation(encode(parts.creation())));
     if (!parts.rest().isEmpty()) {

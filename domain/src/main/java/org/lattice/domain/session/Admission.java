@@ -10,11 +10,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.lattice.document.Blanks;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Crowd;
 import org.lattice.document.ErasedMessages;
+import org.lattice.document.Group;
 import org.lattice.document.Leap;
 import org.lattice.document.Levels;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
 import org.lattice.domain.current.HostQuestion;
@@ -311,10 +314,12 @@ final class Admission {
     }
   }
 
-  /** A copy of 0.5.0 could not list them. */
+  /** A copy of 0.5.0 could not list them, and a member's client needs its groups' roles. */
   private boolean omitsParticipants(Viewer viewer, Conversation document) {
     return viewer.open.getMayOmitParticipants()
         && document.participants().size() > Crowd.MOST_LISTED
+        && !copy.hasGroups()
+        && document.role(viewer.session.address()) != null
         && parts.ledger().format() >= FIRST_FORMAT;
   }
 
@@ -388,6 +393,12 @@ final class Admission {
 
   private static boolean removes(Version version, Viewer viewer) {
     return version.number() > viewer.admittedAt
-        && version.entry().ops().contains(new Op.RemoveParticipant(viewer.session.address()));
+        && version.entry().ops().stream().anyMatch(op -> mayShutOut(op, viewer.session.address()));
+  }
+
+  static boolean mayShutOut(Op op, String address) {
+    return op instanceof Op.RemoveParticipant(String gone)
+        ? gone.equals(address) || (Group.is(gone) && Names.isAt(gone, Names.domainOf(address)))
+        : address.equals(Controls.bannedBy(op));
   }
 }

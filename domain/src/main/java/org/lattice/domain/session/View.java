@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -333,11 +336,12 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     }
     boolean entitled =
         viewer.state != Viewer.State.WAITING || viewer.resumed || admission.takesPart(viewer);
-    Status now = entitled ? status : parts.copies().hostStatus(copy).build();
+    Status now = entitled ? withGroups(viewer) : parts.copies().hostStatus(copy).build();
     boolean known =
         viewer.status == null
             ? now.getState() == Status.State.LIVE
                 && now.getVouchedCount() == 0
+                && now.getGroupsCount() == 0
                 && now.getHostsWordThrough() == 0
             : now.equals(viewer.status);
     if (!known && entitled && isTooSoonForLive(viewer)) {
@@ -346,6 +350,28 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       viewer.status = now;
       viewer.tell(ServerMessage.newBuilder().setStatus(now));
     }
+  }
+
+  private Status withGroups(Viewer viewer) {
+    List<String> groups = ledger.groups().namedOf(copy, viewer.session.address());
+    return groups.isEmpty() ? status : status.toBuilder().addAllGroups(groups).build();
+  }
+
+  /** These accounts may have joined or left one of its groups, of which no version tells. */
+  void regrouped(Predicate<String> accounts) {
+    for (Viewer viewer : List.copyOf(viewers)) {
+      String address = viewer.session.address();
+      if (!accounts.test(address)) {
+        continue;
+      }
+      boolean isIn = viewer.resumed || viewer.state == Viewer.State.LIVE;
+      if (isIn && !copy.locals().contains(address) && !ledger.access().lists(copy, address)) {
+        viewer.close(Closed.Cause.REMOVED);
+      } else {
+        showStatus(viewer);
+      }
+    }
+    admission.admitAll();
   }
 
   /** One who was told of trouble hears that it is over only after all that it held up. */
@@ -509,16 +535,24 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     if (Levels.isRaise(versions.getLast().entry().delta())) {
       dismissOutdated(document);
     }
+    if (copy.hasGroups() && versions.stream().anyMatch(View::addsNamedGroup)) {
+      viewers.forEach(this::showStatus);
+    }
     if (!live.isEmpty()) {
       ByteString frame = Messages.encodeUpdate(copy.id(), versions);
       live.send(new ToGateway.Update(copy.id(), frame, shown, shownHash, areLocal(versions)));
     }
     submissions.saved(versions);
     for (Op op : versions.getLast().entry().ops()) {
-      if (op instanceof Op.RemoveParticipant removal) {
-        dismiss(removal.address(), document);
+      if (op instanceof Op.RemoveParticipant || Controls.bannedBy(op) != null) {
+        dismiss(op, document);
       }
     }
+  }
+
+  private static boolean addsNamedGroup(Version version) {
+    return version.entry().ops().stream()
+        .anyMatch(op -> op instanceof Op.SetParticipant set && Group.isNamed(set.address()));
   }
 
   /** Those who are still waiting are judged when they are admitted. */
@@ -539,13 +573,14 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     return local;
   }
 
-  private void dismiss(String address, Conversation document) {
-    if (mayFollow(address, document, shown)) {
-      return; // Added again since, and what lies between is theirs to read.
-    }
+  /** One who has been added again since stays, if what lies between is theirs to read. */
+  private void dismiss(Op removal, Conversation document) {
     for (Viewer viewer : List.copyOf(viewers)) {
+      String address = viewer.session.address();
       // One that is still resuming ends when it gets there.
-      if (viewer.state == Viewer.State.LIVE && viewer.session.address().equals(address)) {
+      if (viewer.state == Viewer.State.LIVE
+          && Admission.mayShutOut(removal, address)
+          && !mayFollow(address, document, shown)) {
         viewer.close(Closed.Cause.REMOVED);
       }
     }

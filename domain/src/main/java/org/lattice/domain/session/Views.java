@@ -1,9 +1,13 @@
 package org.lattice.domain.session;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.WriterId;
@@ -47,6 +51,9 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
   private final Copies copies;
   private final Statuses statuses;
   private final Map<String, View> views = new LinkedHashMap<>();
+
+  /** By group, the accounts that the command being applied concerns. The group itself means all. */
+  private final SetMultimap<String, String> regrouped = LinkedHashMultimap.create();
 
   public Views(SessionParts parts, Budget budget, Strangers strangers) {
     Loop loop = parts.loop();
@@ -119,12 +126,34 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void applied(Command command) {
+    if (!regrouped.isEmpty()) {
+      judgeRegrouped();
+    }
     for (Row row : command.getRows().getRowsList()) {
       String reliant = Vouchings.reliant(row);
       if (reliant != null) {
         tell(reliant, View::showStatus);
       } else if (row.getKey().startsWith(RECOVERY)) {
         views.values().forEach(View::showStatus);
+      }
+    }
+  }
+
+  @Override
+  public void regrouped(String group, @Nullable String address) {
+    regrouped.put(group, address == null ? group : address);
+  }
+
+  /** Once for all of a command's changes, since a directory sends them by the hundred. */
+  private void judgeRegrouped() {
+    SetMultimap<String, String> changed = ImmutableSetMultimap.copyOf(regrouped);
+    regrouped.clear();
+    for (View view : List.copyOf(views.values())) {
+      for (String group : view.copy().hasGroups() ? changed.keySet() : Set.<String>of()) {
+        if (view.copy().locals().contains(group)) {
+          view.regrouped(
+              changed.containsEntry(group, group) ? _ -> true : changed.get(group)::contains);
+        }
       }
     }
   }

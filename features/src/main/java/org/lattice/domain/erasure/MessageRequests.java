@@ -143,7 +143,7 @@ final class MessageRequests {
     MessageChoice choice = request.getMessages();
     boolean known =
         by.equals(Erasures.OPERATOR)
-            || document.role(by) != null
+            || document.mostRole(by) != null
             || (Names.isServer(by) && copy.members().domains().contains(Names.domainOf(by)));
     if (copy.isErased() || copy.version() == 0 || !known) {
       return ErasureReport.Refusal.NOT_FOUND;
@@ -189,7 +189,7 @@ final class MessageRequests {
     return document.authorship(id).editors().stream().allMatch(Names::isServer)
         && !Controls.isLocked(document, id)
         && (Names.isServer(by)
-            || (document.role(by) != Role.READER
+            || (document.mostRole(by) != Role.READER
                 && term.provenMillis() < writtenMillis + AUTHORS_MILLIS));
   }
 

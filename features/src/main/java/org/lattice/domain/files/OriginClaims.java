@@ -28,7 +28,9 @@ final class OriginClaims {
   static boolean hold(Ledger ledger, FileQuestion question) {
     ConversationCopy origin = ledger.conversation(question.getConversation());
     return ledger.access().lists(origin, question.getReader())
+        // No history shows when someone left a group.
         || (ledger.access().wasInvited(origin, question.getReader())
+            && !ledger.groups().wasMember(origin, question.getReader())
             && leftOnlyLater(ledger, origin, question));
   }
 

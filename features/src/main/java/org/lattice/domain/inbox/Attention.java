@@ -5,6 +5,7 @@ import org.lattice.document.Activity;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.GroupRows;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.ChoicesRow;
@@ -15,13 +16,15 @@ import org.lattice.domain.proto.AttentionProto.ChoicesRow;
  * @param mention the last unread one. While it is muted, only one by name counts
  * @param archived it ends at the next mention and, unless it is muted, when others type
  * @param addedAgain whether the account has been brought back since it last read
+ * @param joined whether the account has joined it while it was open
  */
 public record Attention(
     @Nullable Mention mention,
     boolean muted,
     boolean archived,
     boolean markedUnread,
-    boolean addedAgain) {
+    boolean addedAgain,
+    boolean joined) {
 
   /** The document must admit the account. */
   public static Attention of(
@@ -32,7 +35,12 @@ public record Attention(
     boolean addedAgain = added > readVersion && added <= document.version();
     boolean archived = isArchived(ledger, document, address, chosen);
     return new Attention(
-        mention, chosen.getMuted(), archived, chosen.getMarkedUnread(), addedAgain);
+        mention,
+        chosen.getMuted(),
+        archived,
+        chosen.getMarkedUnread(),
+        addedAgain,
+        document.hasGroups() && GroupRows.hasJoined(ledger.store(), address, document.id()));
   }
 
   /** What has ended an archiving counts also once it is read or deleted. */

@@ -33,6 +33,7 @@ final class Drafts {
   private final Ledger ledger;
   private final String address;
   private final List<String> words;
+  private final Filter filter;
   private final Set<String> asked = new HashSet<>();
   private Map<String, Draft> drafts = Map.of();
   private @Nullable CompletableFuture<Void> awaited;
@@ -42,7 +43,8 @@ final class Drafts {
    */
   record Draft(ByteString hash, @Nullable Summary summary) {}
 
-  Drafts(Listing.Parts parts, String address, List<String> words) {
+  Drafts(Listing.Parts parts, String address, List<String> words, Filter filter) {
+    this.filter = filter;
     this.parts = parts;
     this.ledger = parts.ledger();
     this.address = address;
@@ -125,7 +127,8 @@ final class Drafts {
         || Erasures.isBack(twin, copy.id())) {
       return null;
     }
-    if (!twin.access().admits(copy, document, address)) {
+    if (!twin.access().admits(copy, document, address)
+        || !filter.covers(twin.access(), copy, address)) {
       return new Draft(document.hash(), null);
     }
     Search search = new Search(words, document);

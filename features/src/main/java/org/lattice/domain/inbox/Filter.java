@@ -1,6 +1,8 @@
 package org.lattice.domain.inbox;
 
 import org.lattice.document.Mentions;
+import org.lattice.domain.ledger.Access;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.ChoicesRow;
 import org.lattice.platform.Store;
@@ -12,8 +14,13 @@ import org.lattice.platform.Store;
  * @param mentioned only those with an unread mention
  * @param archived whether archived ones are listed
  * @param others whether the rest are
+ * @param open of those that the account can join, in place of its inbox
  */
-public record Filter(boolean unread, boolean mentioned, boolean archived, boolean others) {
+public record Filter(
+    boolean unread, boolean mentioned, boolean archived, boolean others, boolean open) {
+  public Filter(boolean unread, boolean mentioned, boolean archived, boolean others) {
+    this(unread, mentioned, archived, others, false);
+  }
 
   /** Whether it leaves out much of a usual inbox. */
   public boolean isNarrow() {
@@ -37,6 +44,11 @@ public record Filter(boolean unread, boolean mentioned, boolean archived, boolea
     return mentioned
         && MentionRows.after(store, address, place.conversation(), 0).isEmpty()
         && MentionRows.after(store, Mentions.EVERYONE, place.conversation(), 0).isEmpty();
+  }
+
+  /** Whether a conversation that admits the account belongs on this list. */
+  boolean covers(Access access, ConversationCopy copy, String address) {
+    return open ? access.isOpenTo(copy, address) : access.isInInbox(copy, address);
   }
 
   boolean takes(Summary summary) {

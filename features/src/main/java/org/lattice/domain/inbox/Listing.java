@@ -112,7 +112,7 @@ final class Listing {
     this.limit = query.limit();
     this.parent = query.parent();
     this.walk = new Walk(parts.places(), address, query, stretch);
-    this.drafts = new Drafts(parts, address, words);
+    this.drafts = new Drafts(parts, address, words, filter);
     this.startNanos = parts.loop().nanos();
   }
 
@@ -122,7 +122,7 @@ final class Listing {
         .read(() -> true)
         .thenCompose(
             _ -> {
-              if (parts.places().hasNone(address, parent)) {
+              if (parts.places().hasNone(address, parent, filter)) {
                 walk.begin(ledger.appliedIndex());
                 walk.confine(List.of());
                 var _ = walk.peek();
@@ -166,7 +166,7 @@ final class Listing {
         .thenCompose(
             _ -> {
               walk.begin(ledger.appliedIndex());
-              return parts.places().hasNone(address, parent)
+              return parts.places().hasNone(address, parent, filter)
                   ? completedFuture(new Portion.Prospect(List.of(), walk.sinceIndex(), false))
                   : walk.prospect();
             });
@@ -294,7 +294,9 @@ final class Listing {
       return true;
     }
     Conversation document = ledger.documents().of(copy);
-    if (!ledger.access().admits(copy, document, address) || Erasures.isBack(ledger, copy.id())) {
+    if (!ledger.access().admits(copy, document, address)
+        || !filter.covers(ledger.access(), copy, address)
+        || Erasures.isBack(ledger, copy.id())) {
       return false;
     }
     String repliesTo = document.attributes().get(PrivateReplies.PARENT);
@@ -422,6 +424,6 @@ final class Listing {
     }
     Conversation document = ledger.documents().of(parentCopy);
     return ledger.access().admits(parentCopy, document, address)
-        && PrivateReplies.outsider(question.getPeopleList(), document).isEmpty();
+        && ledger.access().outsider(parentCopy, document, question.getPeopleList()).isEmpty();
   }
 }

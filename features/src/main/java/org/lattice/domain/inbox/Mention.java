@@ -10,6 +10,7 @@ import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Mentions;
 import org.lattice.document.Restriction;
+import org.lattice.document.Role;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.MentionRows;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
@@ -87,7 +88,8 @@ public record Mention(
       Ledger ledger, Conversation document, String reader, MentionRow row) {
     return !row.getAuthor().equals(reader)
         && !(row.getWhom().equals(Mentions.EVERYONE)
-            && Controls.bars(document, row.getAuthor(), Restriction.EVERYONE))
+            && (Controls.restricts(document, Restriction.EVERYONE) || document.hasGroups())
+            && document.role(row.getAuthor()) != Role.OWNER)
         && ReadMarks.isOfHistory(ledger, document, row.getVersion(), row.getHash());
   }
 

@@ -10,12 +10,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
+import org.lattice.document.Group;
 import org.lattice.document.Mentions;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -24,6 +27,7 @@ import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.Blocks;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Declining;
+import org.lattice.domain.ledger.GroupRows;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -61,9 +65,14 @@ public final class News implements Ledger.Listener {
   /** Their keys begin with an address and a conversation. */
   private static final Map<Byte, Integer> KINDS_OF_TABLES =
       Map.of(
-          Keys.READ.of()[0], Notice.READ,
-          Keys.CHOICES.of()[0], Notice.PERSONAL,
-          Keys.KEPT.of()[0], Notice.REFUSED);
+          Keys.READ.of()[0],
+          Notice.READ,
+          Keys.CHOICES.of()[0],
+          Notice.PERSONAL,
+          Keys.OPEN_JOINED.of()[0],
+          Notice.PERSONAL,
+          Keys.KEPT.of()[0],
+          Notice.REFUSED);
 
   private final Loop loop;
   private final Ledger ledger;
@@ -107,8 +116,18 @@ public final class News implements Ledger.Listener {
     void toldThrough(long serial, NewsMark mark);
   }
 
-  /** With no address, it concerns all who take part. */
+  /**
+   * With no address, it concerns all who take part, and with a group's, its members. In place of a
+   * conversation it may have a group, and then concerns all of that one's.
+   */
   private record Change(String conversation, @Nullable String address, int kinds) {}
+
+  /** The rows of a table that name the conversations of an account, or of one of its groups. */
+  private record Rows(String address, Keys table, String whose) {
+    byte[] prefix() {
+      return table.of(whose);
+    }
+  }
 
   /** The log index at which a change last happened. */
   private static final class Latest extends Chain.Link<Latest> {
@@ -194,9 +213,13 @@ public final class News implements Ledger.Listener {
     }
     if (segment.endsAtRemoval() && !Declining.is(segment.versions().getLast().entry().delta())) {
       for (Op op : segment.versions().getLast().entry().ops()) {
-        if (op instanceof Op.RemoveParticipant removal
-            && access.wasInvited(copy, removal.address())) {
-          note(copy.id(), removal.address(), Notice.PERSONAL);
+        String gone =
+            op instanceof Op.RemoveParticipant removal ? removal.address() : Controls.bannedBy(op);
+        if (gone != null
+            && (Group.is(gone)
+                ? ledger.groups().wasLetIn(copy, gone)
+                : access.wasInvited(copy, gone))) {
+          note(copy.id(), gone, Notice.PERSONAL);
         }
       }
     }
@@ -209,7 +232,9 @@ public final class News implements Ledger.Listener {
     for (Mentions.Made made : Mentions.madeBy(ops)) {
       if (made.whom().equals(Mentions.EVERYONE)) {
         note(copy.id(), null, Notice.PERSONAL);
-      } else if (copy.locals().contains(made.whom())) {
+      } else if (Names.isAddress(made.whom())
+          && Names.isAt(made.whom(), ledger.domain())
+          && (copy.locals().contains(made.whom()) || access.lists(copy, made.whom()))) {
         noteUnlessBarred(copy, made.whom(), Notice.PERSONAL);
       }
     }
@@ -219,6 +244,13 @@ public final class News implements Ledger.Listener {
   public void cut(ConversationCopy copy, Set<String> localsBefore) {
     localsBefore.forEach(address -> noteUnlessBarred(copy, address, Notice.ANYTHING));
     note(copy.id(), null, Notice.ANYTHING);
+  }
+
+  @Override
+  public void regrouped(String group, @Nullable String address) {
+    if (Group.isNamed(group)) {
+      note(group, address == null ? group : address, Notice.ANYTHING);
+    }
   }
 
   /** The author's other devices show what is held, and a departure takes it off their lists. */
@@ -271,7 +303,9 @@ public final class News implements Ledger.Listener {
   }
 
   private void noteUnlessBarred(ConversationCopy copy, String address, int kinds) {
-    if (!access.isBarred(copy, address)) {
+    if (Group.is(address)
+        ? ledger.groups().wasLetIn(copy, address)
+        : !access.isBarred(copy, address)) {
       note(copy.id(), address, kinds);
     }
   }
@@ -284,7 +318,9 @@ public final class News implements Ledger.Listener {
     latest.index = ledger.appliedIndex();
     recent.moveToEnd(latest);
     if (!watched.isEmpty()
-        && (latest.change.address() == null || watched.containsKey(latest.change.address()))) {
+        && (latest.change.address() == null
+            || Group.is(latest.change.address())
+            || watched.containsKey(latest.change.address()))) {
       passDue = true;
       batcher.request();
     }
@@ -368,8 +404,11 @@ public final class News implements Ledger.Listener {
     private final Deque<Map.Entry<Change, Long>> changes = new ArrayDeque<>();
     private final LinkedHashMap<String, Map<String, Notice>> untold = new LinkedHashMap<>();
 
-    /** The accounts that are told of everything, each with the key at which that goes on. */
-    private final LinkedHashMap<String, byte[]> unlisted = new LinkedHashMap<>();
+    /** Those who are told of everything in some rows, with the key at which that goes on. */
+    private final LinkedHashMap<Rows, byte[]> unlisted = new LinkedHashMap<>();
+
+    /** The members of a group who have yet to be given the first of the changes. */
+    private @Nullable Iterator<String> members;
 
     Pass() {
       passDue = false;
@@ -378,7 +417,7 @@ public final class News implements Ledger.Listener {
       for (var newcomer : lackAfter.entrySet()) {
         after = Math.min(after, newcomer.getValue());
         if (newcomer.getValue() < rememberedAfter()) {
-          unlisted.put(newcomer.getKey(), Keys.INBOX.of(newcomer.getKey()));
+          listAll(newcomer.getKey());
         }
       }
       for (Latest one = recent.last(); one != null && one.index > after; one = one.previous()) {
@@ -413,14 +452,62 @@ public final class News implements Ledger.Listener {
           ConversationCopy copy = ledger.conversation(change.conversation());
           accounts += copy.locals().size();
           for (String address : copy.locals()) {
-            if (lacks(address, index) && !access.isBarred(copy, address)) {
+            if (Group.is(address)) {
+              if (ledger.groups().isLetIn(copy, address)) {
+                changes.addFirst(Map.entry(new Change(copy.id(), address, change.kinds()), index));
+              }
+            } else if (lacks(address, index) && !access.isBarred(copy, address)) {
               mark(address, change);
             }
           }
+        } else if (Group.is(change.address())) {
+          spreadToMembers(change.address(), change, index);
+          return;
         } else if (lacks(change.address(), index) && !isLeftToHolds(change)) {
           mark(change.address(), change);
         }
       }
+    }
+
+    /** Puts the change back if there are more. */
+    private void spreadToMembers(String group, Change change, long index) {
+      if (members == null) {
+        members =
+            Group.isNamed(group) || Group.isOpen(group)
+                ? GroupRows.audience(ledger.store(), group, change.conversation())
+                : List.copyOf(watched.keySet()).iterator();
+      }
+      ConversationCopy copy =
+          Group.is(change.conversation()) ? null : ledger.conversation(change.conversation());
+      for (int i = 0; i < PER_STEP && members.hasNext(); i++) {
+        String address = members.next();
+        if (lacks(address, index)
+            && (copy == null
+                || (ledger.groups().isMember(group, address)
+                    && !ledger.groups().isBanned(copy, address)))) {
+          mark(address, change);
+        }
+      }
+      if (members.hasNext()) {
+        changes.addFirst(Map.entry(change, index));
+      } else {
+        members = null;
+      }
+    }
+
+    private void listAll(String address) {
+      listLater(new Rows(address, Keys.INBOX, address));
+      if (ledger.groups().isInUse()) {
+        listLater(new Rows(address, Keys.OPEN_JOINED, address));
+        ledger
+            .groups()
+            .inInboxOf(address)
+            .forEach(group -> listLater(new Rows(address, Keys.INBOX, group)));
+      }
+    }
+
+    private void listLater(Rows rows) {
+      unlisted.put(rows, rows.prefix());
     }
 
     private boolean lacks(String address, long index) {
@@ -434,6 +521,10 @@ public final class News implements Ledger.Listener {
     }
 
     private void mark(String address, Change change) {
+      if (Group.is(change.conversation())) {
+        listLater(new Rows(address, Keys.INBOX, change.conversation()));
+        return;
+      }
       untold
           .computeIfAbsent(address, _ -> new LinkedHashMap<>(2))
           .merge(
@@ -442,8 +533,9 @@ public final class News implements Ledger.Listener {
               Notice::and);
     }
 
-    private void list(String address, byte[] from) {
-      byte[] prefix = Keys.INBOX.of(address);
+    private void list(Rows rows, byte[] from) {
+      String address = rows.address();
+      byte[] prefix = rows.prefix();
       List<byte[]> page = new ArrayList<>();
       ledger
           .store()
@@ -452,11 +544,15 @@ public final class News implements Ledger.Listener {
           address,
           page.stream()
               .map(key -> Keys.name(key, prefix.length))
-              .filter(conversation -> mayKnowOf(address, conversation))
+              .filter(
+                  conversation ->
+                      Group.is(rows.whose())
+                          ? GroupRows.isLetIn(ledger.store(), conversation, rows.whose())
+                          : mayKnowOf(address, conversation))
               .map(conversation -> new Notice(conversation, Notice.ANYTHING))
               .toList());
       if (page.size() == PER_STEP) {
-        unlisted.put(address, Keys.next(page.getLast()));
+        unlisted.put(rows, Keys.next(page.getLast()));
       }
     }
   }

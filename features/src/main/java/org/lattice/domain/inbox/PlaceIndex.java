@@ -44,6 +44,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.store.Directory;
@@ -178,14 +179,27 @@ final class PlaceIndex {
   }
 
   /** Leaves out the conversations that {@code skipped} names. */
-  Found find(Sought sought, Set<String> skipped) {
+  Found find(Sought sought, Reach reach, Set<String> skipped) {
+    Query among = among(reach);
     return lucene.read(
         searcher ->
             sought.words().isEmpty()
-                ? new Found(find(searcher, sought, new MatchAllDocsQuery(), skipped), List.of())
+                ? new Found(
+                    find(searcher, sought, among, new MatchAllDocsQuery(), skipped), List.of())
                 : new Found(
-                    find(searcher, sought, Grams.query(sought.words()), skipped),
-                    find(searcher, sought.unindexed(), Grams.unknown(), skipped)));
+                    find(searcher, sought, among, Grams.query(sought.words()), skipped),
+                    find(searcher, sought.unindexed(), among, Grams.unknown(), skipped)));
+  }
+
+  private static Query among(Reach reach) {
+    BooleanQuery.Builder any = new BooleanQuery.Builder();
+    reach.participants().forEach(one -> any.add(new TermQuery(new Term(LOCAL, one)), Occur.SHOULD));
+    if (!reach.joined().isEmpty()) {
+      any.add(
+          new TermInSetQuery(ID, reach.joined().stream().map(BytesRef::new).toList()),
+          Occur.SHOULD);
+    }
+    return any.build();
   }
 
   /** The most recent conversations whose text is still to be indexed. */
@@ -198,11 +212,10 @@ final class PlaceIndex {
   }
 
   private static List<Place> find(
-      IndexSearcher searcher, Sought sought, Query text, Set<String> skipped) throws IOException {
+      IndexSearcher searcher, Sought sought, Query among, Query text, Set<String> skipped)
+      throws IOException {
     BooleanQuery.Builder query = new BooleanQuery.Builder();
-    query
-        .add(new TermQuery(new Term(LOCAL, sought.address())), Occur.FILTER)
-        .add(text, Occur.FILTER);
+    query.add(among, Occur.FILTER).add(text, Occur.FILTER);
     if (!sought.isLate()) {
       return SegmentWalk.find(searcher, query.build(), sought, skipped);
     }

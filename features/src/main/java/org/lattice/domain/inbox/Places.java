@@ -74,12 +74,14 @@ public final class Places {
 
   /** How many places a batch may hold beyond those that are sought. */
   long mostSpare(String address) {
+    Reach reach = Reach.of(ledger, address, false);
     if (indexer.ready() != null) {
-      return indexer.recents().mostOf(address);
+      return indexer.recents().mostOf(reach);
     }
-    byte[] prefix = Keys.INBOX.of(address);
-    int[] count = {0};
-    ledger.store().scan(prefix, Keys.end(prefix), (_, _) -> ++count[0] < MOST_COUNTED);
+    int[] count = {reach.joined().size()};
+    for (byte[] prefix : reach.prefixes()) {
+      ledger.store().scan(prefix, Keys.end(prefix), (_, _) -> ++count[0] < MOST_COUNTED);
+    }
     return count[0] < MOST_COUNTED ? count[0] : RowScan.PLACES;
   }
 
@@ -87,21 +89,23 @@ public final class Places {
    * Whether the account, or the parent if there is one, is sure to have no place here. That is so
    * in most shards. A store that may keep the loop waiting is not asked.
    */
-  boolean hasNone(String address, @Nullable String parent) {
+  boolean hasNone(String address, @Nullable String parent, Filter filter) {
     if (ledger.readAhead().isOn()) {
       return false;
     }
-    byte[] prefix = RowScan.prefix(address, parent);
-    boolean[] none = {true};
-    ledger.store().scan(prefix, Keys.end(prefix), (_, _) -> none[0] = false);
+    Reach reach = Reach.of(ledger, address, filter.open());
+    boolean[] none = {parent != null || reach.joined().isEmpty()};
+    for (byte[] prefix : RowScan.prefixes(reach, parent)) {
+      ledger.store().scan(prefix, Keys.end(prefix), (_, _) -> none[0] = false);
+    }
     return none[0];
   }
 
   /** It shows every change that has been applied. The caller must have passed the log's barrier. */
   CompletableFuture<Found.Batch> find(Sought sought) {
     openedIndex = Math.min(openedIndex, ledger.appliedIndex());
-    List<Place> recent =
-        indexer.recents().of(sought.address(), sought.isLate() ? sought.sinceIndex() : 0);
+    Reach reach = Reach.of(ledger, sought.address(), sought.filter().open());
+    List<Place> recent = indexer.recents().of(reach, sought.isLate() ? sought.sinceIndex() : 0);
     boolean onlyRecent =
         sought.isLate()
             && sought.sinceIndex() >= Math.max(openedIndex, indexer.recents().forgottenIndex());
@@ -115,7 +119,7 @@ public final class Places {
     Predicate<Place> sieve = unindexed.sieve(sought.words(), recent);
     Runnable scan =
         () -> {
-          RowScan rows = new RowScan(store, sought, recent, sieve);
+          RowScan rows = new RowScan(store, sought, reach, recent, sieve);
           run(
               worker,
               () -> rows.step().map(batch -> batch.filtered(store, sought)),
@@ -131,7 +135,7 @@ public final class Places {
           worker,
           () -> {
             Found found =
-                index.find(sought, Set.copyOf(Lists.transform(recent, Place::conversation)));
+                index.find(sought, reach, Set.copyOf(Lists.transform(recent, Place::conversation)));
             lacked.addAndGet(found.unindexed().size());
             return Optional.of(found.with(recent, sought, sieve).filtered(store, sought));
           },

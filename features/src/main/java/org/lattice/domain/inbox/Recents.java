@@ -4,9 +4,10 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,24 +97,21 @@ final class Recents implements Ledger.Listener {
   }
 
   /** The places of those that the account seems to take part in, if changed after a log index. */
-  List<Place> of(String address, long afterIndex) {
-    List<Place> places = new ArrayList<>();
-    for (Recent recent : filed.get(address)) {
-      if (recent.changedIndex > afterIndex) {
-        places.add(recent.place());
-      }
-    }
-    for (Recent recent : filed.get(ANYONE)) {
-      if (recent.changedIndex > afterIndex && recent.locals.contains(address)) {
-        places.add(recent.place());
-      }
-    }
-    return places;
+  List<Place> of(Reach reach, long afterIndex) {
+    Set<Recent> found = new LinkedHashSet<>(filed.get(ANYONE));
+    reach.participants().forEach(one -> found.addAll(filed.get(one)));
+    reach.joined().stream().map(all::get).filter(Objects::nonNull).forEach(found::add);
+    return found.stream()
+        .filter(one -> one.changedIndex > afterIndex && reach.covers(one.conversation, one.locals))
+        .map(Recent::place)
+        .toList();
   }
 
   /** At least as many as {@link #of} gives. */
-  int mostOf(String address) {
-    return filed.get(address).size() + filed.get(ANYONE).size();
+  int mostOf(Reach reach) {
+    return reach.participants().stream().mapToInt(one -> filed.get(one).size()).sum()
+        + reach.joined().size()
+        + filed.get(ANYONE).size();
   }
 
   boolean isEmpty() {

@@ -1,10 +1,12 @@
 package org.lattice.domain.inbox;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,30 +28,36 @@ final class RowScan {
   private final Sought sought;
   private final Map<String, Place> recent;
   private final Predicate<Place> sieve;
-  private final byte[] prefix;
+  private final Reach reach;
+  private final Queue<byte[]> prefixes;
   private final TreeSet<Place> best;
   private byte[] nextKey;
 
   /** {@code recent} is ahead of the rows. */
-  RowScan(Store store, Sought sought, List<Place> recent, Predicate<Place> sieve) {
+  RowScan(Store store, Sought sought, Reach reach, List<Place> recent, Predicate<Place> sieve) {
     this.store = store;
     this.sought =
         sought.words().isEmpty() ? sought.from(sought.after(), PLACES) : sought.unindexed();
     this.recent = Maps.uniqueIndex(recent, Place::conversation);
     this.sieve = sieve;
-    this.prefix = prefix(sought.address(), sought.parent());
+    this.reach = reach;
+    this.prefixes = new ArrayDeque<>(prefixes(reach, sought.parent()));
+    if (sought.parent() == null && !reach.joined().isEmpty()) {
+      prefixes.add(Keys.OPEN_JOINED.of(sought.address()));
+    }
     this.best = new TreeSet<>(sought.order());
-    this.nextKey = prefix;
+    this.nextKey = prefixes.element();
     this.asked = sought;
   }
 
-  /** Of the rows that name all the conversations which may be listed. */
-  static byte[] prefix(String address, @Nullable String parent) {
-    return parent == null ? Keys.INBOX.of(address) : Keys.REPLY.of(parent);
+  /** Of the rows that name all the conversations which may be listed, but for joined ones. */
+  static List<byte[]> prefixes(Reach reach, @Nullable String parent) {
+    return parent == null ? reach.prefixes() : List.of(Keys.REPLY.of(parent));
   }
 
   /** Empty until it has read all. */
   Optional<Found.Batch> step() {
+    byte[] prefix = prefixes.element();
     List<byte[]> keys = new ArrayList<>();
     store.scan(nextKey, Keys.end(prefix), (key, _) -> keys.add(key) && keys.size() < ROWS_PER_STEP);
     for (byte[] key : keys) {
@@ -65,6 +73,11 @@ final class RowScan {
       nextKey = Keys.next(keys.getLast());
       return Optional.empty();
     }
+    if (prefixes.size() > 1) {
+      prefixes.remove();
+      nextKey = prefixes.element();
+      return Optional.empty();
+    }
     return Optional.of(
         sought.words().isEmpty()
             ? new Found(List.copyOf(best), List.of()).with(List.of(), sought, sieve)
@@ -77,6 +90,6 @@ final class RowScan {
       return recent.get(conversation);
     }
     StoredConversation stored = StoredConversation.read(store, conversation);
-    return stored.locals().contains(sought.address()) ? stored.place() : null;
+    return reach.covers(conversation, stored.locals()) ? stored.place() : null;
   }
 }

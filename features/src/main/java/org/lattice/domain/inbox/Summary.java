@@ -17,7 +17,7 @@ import org.lattice.document.Standing;
  * A conversation as one account's inbox shows it.
  *
  * @param unread the messages with text that others typed after {@code readVersion}
- * @param invited whether the account has neither read it nor written in it
+ * @param invited whether the account is listed, and has neither read it nor written in it
  * @param newGuest as {@code invited}, but leaving, as in dismissing an invitation, is not writing
  * @param match the message that a search found
  * @param participants the first few, by address
@@ -61,6 +61,7 @@ public record Summary(
     Map<String, Role> first =
         ImmutableMap.copyOf(Iterables.limit(document.participants().entrySet(), MOST_PARTICIPANTS));
     Map<String, Standing> absent = document.absent();
+    boolean isListed = document.role(address) != null;
     return new Summary(
         document.id(),
         document.attributes().getOrDefault("title", ""),
@@ -68,8 +69,8 @@ public record Summary(
         document.version(),
         readVersion,
         activity.unread(),
-        readVersion == 0 && !document.authors().contains(address),
-        newGuest,
+        isListed && readVersion == 0 && !document.authors().contains(address),
+        isListed && newGuest,
         match == null ? null : match.message(),
         updatedMillis,
         first,

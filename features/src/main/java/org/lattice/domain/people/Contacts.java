@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.domain.inbox.Summary;
 import org.lattice.platform.Loop;
@@ -135,7 +136,9 @@ public final class Contacts {
   }
 
   private static Set<String> present(Summary summary) {
-    return Sets.difference(summary.participants().keySet(), summary.absent().keySet());
+    return Sets.filter(
+        summary.participants().keySet(),
+        one -> !Group.is(one) && !summary.absent().containsKey(one));
   }
 
   private CompletableFuture<Void> askInTurn(

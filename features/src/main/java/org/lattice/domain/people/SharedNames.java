@@ -14,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.domain.account.AccountRows;
@@ -192,7 +193,9 @@ public final class SharedNames implements Feature {
   private CompletableFuture<KnownNames> stored(NamesQuestion question) {
     ConversationCopy copy = ledger.conversation(question.getConversation());
     boolean mustChoose =
-        question.getWithWriters() || copy.locals().size() > NameExchange.MOST_NAMES;
+        question.getWithWriters()
+            || copy.hasGroups()
+            || copy.locals().size() > NameExchange.MOST_NAMES;
     if (!mustChoose || !ledger.documents().canLoad(copy)) {
       return completedFuture(stored(copy, Set.of()));
     }
@@ -215,13 +218,13 @@ public final class SharedNames implements Feature {
       return completedFuture(stored(copy, Set.of()));
     }
     Conversation document = ledger.documents().of(copy);
-    return completedFuture(
-        stored(copy, Sets.intersection(document.authors(), document.participants().keySet())));
+    return completedFuture(stored(copy, Sets.intersection(document.authors(), document.people())));
   }
 
   private KnownNames stored(ConversationCopy copy, Set<String> writers) {
     List<String> told =
-        Sets.union(Sets.intersection(writers, copy.locals()), copy.locals()).stream()
+        Sets.union(writers, copy.locals()).stream()
+            .filter(one -> !Group.is(one) && Names.isAt(one, ledger.domain()))
             .limit(NameExchange.MOST_NAMES)
             .toList();
     KnownNames.Builder known = KnownNames.newBuilder().putAllNames(local(copy.id(), told.stream()));

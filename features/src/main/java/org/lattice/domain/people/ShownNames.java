@@ -1,6 +1,7 @@
 package org.lattice.domain.people;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,7 +37,7 @@ public record ShownNames(Map<String, String> names, boolean complete) {
   /** A host is believed only about those who are in the conversation. */
   private static ShownNames of(
       SharedNames shared, String domain, Conversation document, KnownNames told) {
-    Set<String> present = document.participants().keySet();
+    Set<String> present = document.people();
     Map<String, String> names =
         new TreeMap<>(Maps.filterKeys(told.getNamesMap(), present::contains));
     names.putAll(shared.local(document));
@@ -48,6 +49,8 @@ public record ShownNames(Map<String, String> names, boolean complete) {
   }
 
   private static int foreigners(Conversation document, String domain) {
-    return document.participants().size() - document.participantsAt(domain);
+    return document.hasGroups()
+        ? Sets.filter(document.people(), one -> !Names.isAt(one, domain)).size()
+        : document.participants().size() - document.participantsAt(domain);
   }
 }

@@ -1,22 +1,28 @@
 package org.lattice.domain.push;
 
+import com.google.common.collect.Iterators;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Mentions;
+import org.lattice.document.Names;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Mention;
 import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.GroupRows;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.proto.AttentionProto.Push;
 import org.lattice.domain.proto.AttentionProto.PushDue;
@@ -63,8 +69,7 @@ final class Fanout {
     Conversation document = ledger.documents().of(copy);
     if (addresses == null) {
       addresses =
-          audience(copy, Mention.last(ledger, document, due.getWhom(), "", due.getVersion() - 1))
-              .iterator();
+          audience(copy, Mention.last(ledger, document, due.getWhom(), "", due.getVersion() - 1));
       return addresses.hasNext();
     }
     if (addresses.hasNext()) {
@@ -100,15 +105,29 @@ final class Fanout {
   }
 
   /** A later mention has a row of its own, but is not told to its author. */
-  private Collection<String> audience(ConversationCopy copy, @Nullable Mention last) {
+  private Iterator<String> audience(ConversationCopy copy, @Nullable Mention last) {
     if (isThis(last)) {
-      return isOfEveryone() ? copy.locals() : List.of(due.getWhom());
+      return isOfEveryone() ? everyone(copy) : List.of(due.getWhom()).iterator();
     }
     return last != null
-            && copy.locals().contains(last.by())
+            && Names.isAt(last.by(), ledger.domain())
             && (isOfEveryone() || last.by().equals(due.getWhom()))
-        ? List.of(last.by())
-        : List.of();
+        ? List.of(last.by()).iterator()
+        : Collections.emptyIterator();
+  }
+
+  /** Each once, however many groups they are in. */
+  private Iterator<String> everyone(ConversationCopy copy) {
+    Set<String> seen = new HashSet<>();
+    Iterator<String> all =
+        Iterators.concat(
+            Iterators.transform(
+                copy.locals().iterator(),
+                one ->
+                    Group.is(one)
+                        ? GroupRows.audience(ledger.store(), one, copy.id())
+                        : Iterators.singletonIterator(one)));
+    return copy.hasGroups() ? Iterators.filter(all, seen::add) : all;
   }
 
   /** History that comes back after a restore has been told of before. */
@@ -138,7 +157,10 @@ final class Fanout {
     long read = ReadMarks.version(ledger, address, copy);
     Attention attention = Attention.of(ledger, document, address, read);
     Mention mention = attention.mention();
-    if (mention == null || !isThis(mention) || attention.archived()) {
+    if (mention == null
+        || !isThis(mention)
+        || (isOfEveryone() && !ledger.access().isInInbox(copy, address))
+        || attention.archived()) {
       return;
     }
     Push.Builder push =

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -255,6 +256,7 @@ final class Reviews implements Standings.Table {
     for (byte[] key : keys) {
       String address = address(copy, key);
       if (roster.role(address) != null
+          && !Group.is(address)
           && Names.isAt(address, ledger.domain())
           && !roster.absent().containsKey(address)
           && ledger.invitations().standing(address, copy.id()) == Standing.UNKNOWN

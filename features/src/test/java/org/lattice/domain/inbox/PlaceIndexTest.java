@@ -48,7 +48,7 @@ class PlaceIndexTest {
       Sought sought = new Sought(PEOPLE.get(i % 2), null, words, ALL, after, 0, 1 + i % 40);
       Set<String> skipped = Stream.generate(this::id).limit(20).collect(toSet());
 
-      assertThat(index.find(sought, skipped).sure())
+      assertThat(index.find(sought, Reach.only(sought.address()), skipped).sure())
           .as("%s", sought)
           .isEqualTo(
               all.stream()

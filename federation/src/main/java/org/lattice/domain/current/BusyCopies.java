@@ -74,11 +74,12 @@ final class BusyCopies {
     forgetOld();
   }
 
-  /** The account's, the last changed first. */
-  Stream<String> of(String account) {
+  /** Those of an account and its groups, the last changed first. */
+  Stream<String> of(Stream<String> participants) {
     forgetOld();
     long now = loop.nanos();
-    return byAccount.get(account).stream()
+    return participants
+        .flatMap(one -> byAccount.get(one).stream())
         .sorted(Comparator.comparingLong(busy -> now - busy.changedNanos))
         .map(busy -> busy.conversation);
   }

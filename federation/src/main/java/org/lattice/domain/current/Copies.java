@@ -220,7 +220,12 @@ public final class Copies implements Ledger.Listener, Leadership.Listener {
    * @param latest its last changed conversations, unless this {@link #knowsBusyCopies}
    */
   public CompletableFuture<Void> catchUpInbox(String address, List<String> latest) {
-    Stream<String> suspects = Stream.concat(busy.of(address), latest.stream()).distinct();
+    Stream<String> suspects =
+        Stream.concat(
+                busy.of(
+                    Stream.concat(Stream.of(address), ledger.groups().inInboxOf(address).stream())),
+                latest.stream())
+            .distinct();
     List<String> followed = followed(suspects.limit(MOST_BUSY).toList(), address);
     if (followed.isEmpty()) {
       return CompletableFuture.completedFuture(null);

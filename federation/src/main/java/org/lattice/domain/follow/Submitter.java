@@ -101,7 +101,11 @@ public final class Submitter {
       if (follows != null) {
         sent.setFollows(follows.id());
       }
-      sent.setAsks(isStopped(writer));
+      ConversationCopy copy = term.ledger().conversation(conversation);
+      sent.setAsks(copy.stop() != null);
+      if (copy.hasGroups()) {
+        sent.addAllGroups(term.ledger().groups().namedOf(copy, delta.writer().author()));
+      }
       leaves.add(Leaves.delta(conversation, delta));
       bytes += conversation.length() + delta.bytes().size();
       writer.sent = delta.number();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
@@ -219,7 +220,13 @@ final class Intake implements Rounds.Source {
 
   /** A delta of this domain's. Returns its writer's queue, or null if it must wait for now. */
   @Nullable WriterQueue offer(ConversationCopy copy, Delta delta) {
-    return offer(copy, delta, null, false, null);
+    return offer(
+        copy,
+        delta,
+        null,
+        false,
+        null,
+        term.ledger().groups().namedOf(copy, delta.writer().author()));
   }
 
   /** A first delta waits until that of the writer that it {@code follows} is answered. */
@@ -228,7 +235,8 @@ final class Intake implements Rounds.Source {
       Delta delta,
       @Nullable Proof proof,
       boolean backlog,
-      @Nullable WriterId follows) {
+      @Nullable WriterId follows,
+      List<String> groups) {
     // A document that does not load here would end every node that applied the delta.
     boolean now =
         isOpen(copy)
@@ -261,6 +269,12 @@ final class Intake implements Rounds.Source {
       Order.Builder order = order(delta, document.keyTimeMillis());
       if (proof != null) {
         order.setProof(proof);
+      }
+      if (!groups.isEmpty() && document.hasGroups()) {
+        groups.stream()
+            .limit(Limits.GROUPS_OF_A_DOMAIN)
+            .filter(group -> document.role(group) != null)
+            .forEach(order::addGroups);
       }
       queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta)));
       waits.begin(delta.writer().id() + number);

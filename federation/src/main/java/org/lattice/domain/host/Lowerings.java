@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -136,7 +137,7 @@ public final class Lowerings {
     Optional<String> author = author(last, onlyOwnersManage || roles.get(address) == Role.OWNER);
     if (role == null) {
       author
-          .or(() -> Optional.of(address).filter(own -> Names.isAt(own, domain)))
+          .or(() -> Optional.of(address).filter(this::mayWrite))
           .ifPresent(by -> add(by, address, null, new Op.RemoveParticipant(address)));
     } else {
       author.ifPresent(
@@ -175,9 +176,14 @@ public final class Lowerings {
     }
     localOwners.remove(address);
     localEditors.remove(address);
-    if (Names.isAt(address, domain) && rank(role) >= rank(Role.EDITOR)) {
+    if (mayWrite(address) && rank(role) >= rank(Role.EDITOR)) {
       (role == Role.OWNER ? localOwners : localEditors).add(address);
     }
+  }
+
+  /** Whether this server can write in that participant's name. */
+  private boolean mayWrite(String participant) {
+    return Names.isAt(participant, domain) && !Group.is(participant);
   }
 
   static @Nullable Role role(LastRole last) {

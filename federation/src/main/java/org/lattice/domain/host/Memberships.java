@@ -1,5 +1,6 @@
 package org.lattice.domain.host;
 
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -31,7 +32,7 @@ public final class Memberships {
     if (member && !ledger.cache().mayLoad(copy, address)) {
       return;
     }
-    boolean outside = !member || ledger.documents().of(copy).role(address) == null;
+    boolean outside = !member || ledger.documents().of(copy).mostRole(address) == null;
     Membership.Builder answer = question.toBuilder().setOutside(outside);
     if (!outside && question.getAsksInvitedBy() && !ledger.isRecovering()) {
       long version = invitedBy(ledger, copy, address);
@@ -45,6 +46,11 @@ public final class Memberships {
     }
   }
 
+  private static boolean mayAdmit(String participant, String address) {
+    return participant.equals(address)
+        || (Group.is(participant) && Names.isAt(participant, Names.domainOf(address)));
+  }
+
   /** The address's last invitation, or the version at which the search for it gave up. */
   private static long invitedBy(Ledger ledger, ConversationCopy copy, String address) {
     long end = copy.version();
@@ -52,7 +58,8 @@ public final class Memberships {
       Segment segment = ledger.histories().after(copy, end - 1);
       for (Version version : segment.versions().reversed()) {
         if (version.entry().ops().stream()
-            .anyMatch(op -> op instanceof Op.SetParticipant set && set.address().equals(address))) {
+            .anyMatch(
+                op -> op instanceof Op.SetParticipant set && mayAdmit(set.address(), address))) {
           return version.number();
         }
       }

@@ -135,7 +135,8 @@ public final class Reception implements Ledger.Listener {
       SubmittedDelta sent = submission.getDeltas(i);
       WriterId follows =
           sent.hasFollows() ? new WriterId(delta.writer().author(), sent.getFollows()) : null;
-      boolean taken = intake.offer(copy, delta, proofs.get(i), backlog, follows) != null;
+      boolean taken =
+          intake.offer(copy, delta, proofs.get(i), backlog, follows, sent.getGroupsList()) != null;
       if (taken && sent.getAsks() && !backlog) {
         sendReceipt(link, copy, delta.writer());
       }

@@ -60,7 +60,7 @@ final class Display {
   List<Cursor> advance(List<Cursor> list, Conversation document) {
     Map<WriterId, Cursor> wanted = new LinkedHashMap<>();
     for (Cursor cursor : list) {
-      if (document.role(cursor.getAuthor()) != null) {
+      if (document.mostRole(cursor.getAuthor()) != null) {
         wanted.put(Roster.writer(cursor), cursor);
       }
     }

@@ -114,8 +114,8 @@ public final class Exchange {
           peer,
           checked(
               cursors,
-              author -> Names.isAt(author, peer) && document.role(author) != null,
-              document.participants().size()));
+              author -> Names.isAt(author, peer) && document.mostRole(author) != null,
+              document.mostPeople()));
     }
   }
 

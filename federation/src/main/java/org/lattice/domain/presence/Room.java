@@ -187,7 +187,7 @@ public final class Room {
     present.expire(now);
     Cursors.Builder list = Roster.sum(List.of(present), now);
     List<Cursor> changes = display.advance(list.getCursorsList(), document);
-    int others = Math.min(list.getOthers(), document.participants().size());
+    int others = Math.min(list.getOthers(), document.mostPeople());
     boolean counted = others != shownOthers;
     shownOthers = others;
     if (!changes.isEmpty() || counted) {

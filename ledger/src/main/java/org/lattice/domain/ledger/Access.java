@@ -1,34 +1,86 @@
 package org.lattice.domain.ledger;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
 import org.lattice.document.Op;
+import org.lattice.document.PrivateReplies;
+import org.lattice.document.Role;
 import org.lattice.document.Standing;
 import org.lattice.document.WriterId;
+import org.lattice.platform.Store;
 
 /** What this domain knows of its own accounts' right to a conversation, beyond the document. */
 public final class Access {
   /** Until this format is active, a server shows all its participants the whole history. */
   public static final int FORMAT_THAT_HIDES = Newcomers.FIRST_FORMAT;
 
+  private final Store store;
   private final Invitations invitations;
   private final Newcomers newcomers;
+  private final GroupAccess groups;
 
-  Access(Invitations invitations, Newcomers newcomers) {
+  Access(Store store, Invitations invitations, Newcomers newcomers, GroupAccess groups) {
+    this.store = store;
+    this.groups = groups;
     this.invitations = invitations;
     this.newcomers = newcomers;
   }
 
   /**
-   * Whether the account may read the conversation, and have it in its inbox. A departure leaves the
-   * outbox before the document has it, so a document that lags counts only for those still listed.
+   * Whether the account may read the conversation. A departure leaves the outbox before the
+   * document has it, so a document that lags counts only for those still listed.
    */
   public boolean admits(ConversationCopy copy, Conversation document, String address) {
-    return !copy.isErased()
-        && document.role(address) != null
-        && (document.version() >= copy.version || copy.locals.contains(address))
-        && !isLeaving(copy, address)
-        && !isBarred(copy, address);
+    return role(copy, document, address) != null;
+  }
+
+  /** Null unless it {@link #admits} the account. One that is listed gets nothing by its groups. */
+  public @Nullable Role role(ConversationCopy copy, Conversation document, String address) {
+    Role own = document.role(address);
+    boolean listed = copy.locals.contains(address);
+    if (copy.isErased() || (listed && (isLeaving(copy, address) || isBarred(copy, address)))) {
+      return null;
+    }
+    if (own != null && (listed || document.version() >= copy.version)) {
+      return listed || !(isLeaving(copy, address) || isBarred(copy, address)) ? own : null;
+    }
+    return groups.of(copy, address).stream()
+        .filter(_ -> !Controls.isBanned(document, address))
+        .flatMap(group -> Stream.ofNullable(document.role(group)))
+        .max(Role::compareTo)
+        .orElse(null);
+  }
+
+  /** For an account that is admitted. */
+  public boolean isInInbox(ConversationCopy copy, String address) {
+    return !copy.hasGroups()
+        || copy.locals.contains(address)
+        || !groups.of(copy, address).stream().allMatch(Group::isOpen)
+        || GroupRows.hasJoined(store, address, copy.id());
+  }
+
+  /** Whether the account can find it by browsing, and join it. */
+  public boolean isOpenTo(ConversationCopy copy, String address) {
+    return groups.of(copy, address).stream().anyMatch(Group::isOpen);
+  }
+
+  /** The first of a private reply's people who does not take part in its parent. */
+  public Optional<String> outsider(
+      ConversationCopy copy, Conversation parent, List<String> people) {
+    return PrivateReplies.outsider(
+        people,
+        parent,
+        person ->
+            copy.isLocal(person)
+                ? admits(copy, parent, person)
+                : Group.roleOf(parent, person, List.of()) != null
+                    || (parent.authors().contains(person) && parent.mostRole(person) != null));
   }
 
   /**
@@ -40,6 +92,18 @@ public final class Access {
   }
 
   private long followsFrom(ConversationCopy copy, String address) {
+    List<String> through = groups.of(copy, address);
+    long from =
+        through.isEmpty() || copy.locals.contains(address)
+            ? startOf(copy, address)
+            : Long.MAX_VALUE;
+    for (String group : through) {
+      from = Math.min(from, startOf(copy, group));
+    }
+    return from;
+  }
+
+  private long startOf(ConversationCopy copy, String address) {
     long joined = newcomers.joinedAt(copy, address);
     boolean all =
         joined == 0 || newcomers.isShared(copy) || newcomers.isIntact(copy, address, joined);
@@ -50,7 +114,8 @@ public final class Access {
    * As {@link #readsFrom}, but for text that is still to be made blank. It reads one row for most.
    */
   public boolean mayRead(ConversationCopy copy, String address, long version) {
-    return version >= newcomers.joinedAt(copy, address) || version >= followsFrom(copy, address);
+    return (!copy.hasGroups() && version >= newcomers.joinedAt(copy, address))
+        || version >= followsFrom(copy, address);
   }
 
   /** Whether people may read what was deleted before they were added. */
@@ -60,7 +125,9 @@ public final class Access {
 
   /** Whether the account seems to be admitted. Only the checked document can say that it is. */
   public boolean lists(ConversationCopy copy, String address) {
-    return copy.locals.contains(address) && !isLeaving(copy, address) && !isBarred(copy, address);
+    return copy.locals.contains(address)
+        ? !isLeaving(copy, address) && !isBarred(copy, address)
+        : !groups.of(copy, address).isEmpty();
   }
 
   /** Whether the account ever took part. Nothing that another is told may depend on the copy. */
@@ -70,8 +137,10 @@ public final class Access {
 
   /** The same, but it stays true of an erased conversation. */
   public boolean tookPart(ConversationCopy copy, String address) {
-    return (copy.locals.contains(address) || invitations.wasInvited(address, copy.id()))
-        && !isBarred(copy, address);
+    return copy.locals.contains(address)
+        ? !isBarred(copy, address)
+        : groups.wasMember(copy, address)
+            || (invitations.wasInvited(address, copy.id()) && !isBarred(copy, address));
   }
 
   /**
@@ -92,7 +161,7 @@ public final class Access {
         && invitations.standing(address) != Standing.UNKNOWN) {
       copy.unbarred.add(address);
     }
-    return barred;
+    return barred && (copy.locals.contains(address) || groups.of(copy, address).isEmpty());
   }
 
   /**

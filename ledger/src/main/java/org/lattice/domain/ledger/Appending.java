@@ -179,6 +179,7 @@ final class Appending {
       copy.changedIndex = effects.index;
       if (effects.format >= Newcomers.FIRST_FORMAT) {
         ledger.newcomers().cut(copy);
+        ledger.groups().cut(copy);
         new MessageErasing(effects).cut();
       }
       effects.announce(listener -> listener.cut(copy, locals));

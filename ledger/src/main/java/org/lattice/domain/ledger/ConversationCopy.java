@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Residence;
@@ -138,6 +139,9 @@ public final class ConversationCopy {
   /** The domains whose keys it took on the host's word. Null until they are looked up. */
   @Nullable List<String> vouched;
 
+  /** Null until they are looked up. */
+  GroupAccess.@Nullable Known groups;
+
   /** Spares a keystroke the store: see {@link Access#isBarred}. Nobody is barred later. */
   final Set<String> unbarred = HashSet.newHashSet(1);
 
@@ -234,6 +238,12 @@ public final class ConversationCopy {
   /** Of a hosted conversation. */
   public Members members() {
     return members;
+  }
+
+  /** Whether any of the {@link #locals} is a group. */
+  public boolean hasGroups() {
+    String first = locals.ceiling("_");
+    return first != null && Group.is(first);
   }
 
   /** This domain's participants. In a followed conversation this is unchecked: only a hint. */

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
@@ -54,7 +55,9 @@ public final class Departures {
     String creator = deltaAt(ledger, copy, 1).writer().author();
     Map<String, Role> coming = rolesOnceSaved(copy.outbox(), roster);
     return roster.participants().keySet().stream()
-        .filter(other -> !other.equals(owner) && !roster.absent().containsKey(other))
+        .filter(
+            other ->
+                !other.equals(owner) && !Group.is(other) && !roster.absent().containsKey(other))
         .sorted(
             Comparator.comparing((String other) -> !isDisabled(ledger, copy, other))
                 .thenComparing(other -> coming.getOrDefault(other, Role.READER))

@@ -7,8 +7,10 @@ import com.google.common.primitives.Longs;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.lattice.document.Controls;
 import org.lattice.document.Delta;
 import org.lattice.document.ErasureMark;
+import org.lattice.document.Group;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -112,7 +114,12 @@ final class Effects {
             if (format >= Newcomers.FIRST_FORMAT && joins(set.address(), locals)) {
               Newcomers.noteJoining(rows, copy.id(), set.address(), version);
             }
-            if (isUnwanted(version, set.address())) {
+            if (Group.is(set.address())) {
+              ledger
+                  .groups()
+                  .noteInvitation(copy, version, set.address(), locals.contains(set.address()));
+              Invitations.review(rows, set.address(), copy.id(), index);
+            } else if (isUnwanted(version, set.address())) {
               byte[] row =
                   Blocks.declined(
                       version.number(),
@@ -156,6 +163,11 @@ final class Effects {
           ledger.erasures().noteRetention(copy, Retention.days(set.value()));
         } else if (op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT)) {
           noteReply(set.value());
+        } else if (op instanceof Op.SetAttribute set) {
+          String banned = Controls.bannedBy(set);
+          if (banned != null && copy.isLocal(banned)) {
+            ledger.groups().noteBan(copy, version, banned, !set.value().isEmpty());
+          }
         }
         if (format >= 5 && rows.size() > 0) {
           ledger.store().write(rows); // The next operation goes by them.
@@ -176,6 +188,7 @@ final class Effects {
   /** Whether setting its role lets an account in, be it listed already. */
   private boolean joins(String address, Set<String> locals) {
     return !locals.contains(address)
+        || (Group.is(address) && !GroupRows.isLetIn(ledger.store(), copy.id(), address))
         || ledger.invitations().predatesAccount(address, copy.id())
         || ledger.invitations().isDeclined(address, copy.id());
   }

@@ -153,6 +153,7 @@ final class EntryDecider {
       if (reliant != null) {
         ledger.vouchings().changing(cache.get(reliant));
       }
+      ledger.groups().changing(row);
       if (row.hasValue()) {
         batch.put(key, Invitations.dated(row, index));
       } else {
@@ -171,6 +172,7 @@ final class EntryDecider {
       AccountFeed.add(rows, index, place, batch);
     }
     store.write(batch);
+    ledger.groups().written(rows);
     return all;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -65,11 +66,18 @@ public final class Invitations {
 
   /** What is true of one of this domain's addresses in a conversation that lists it. */
   public Standing standing(String address, String conversation) {
-    return predatesAccount(address, conversation) ? Standing.UNKNOWN : standing(address);
+    boolean unmeant =
+        Group.is(address)
+            ? !GroupRows.isLetIn(store, conversation, address)
+            : predatesAccount(address, conversation);
+    return unmeant ? Standing.UNKNOWN : standing(address);
   }
 
   /** What an invitation of one of this domain's addresses would meet. */
   public Standing standing(String address) {
+    if (Group.is(address)) {
+      return GroupRows.exists(store, address) ? Standing.PRESENT : Standing.UNKNOWN;
+    }
     AccountRow row = account(address);
     if (row == null) {
       return Standing.UNKNOWN;

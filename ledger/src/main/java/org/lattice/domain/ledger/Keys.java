@@ -168,6 +168,16 @@ public enum Keys {
   UNHELD_ERASURES(0xa0, Owner.HOME),
   /** Hosted conversation: the days of retention that an owner has set, unless a cut took that. */
   OWN_RETENTION(0xa1, Owner.CONVERSATION),
+  /** One of this domain's groups: GroupRow. */
+  GROUP(0xb0, Owner.ACCOUNTS),
+  /** Conversation, one of this domain's groups that was ever let into it: GroupInvitation. */
+  GROUP_INVITATION(0xb1, Owner.CONVERSATION),
+  /** Conversation, address of this domain: the version that banned it. */
+  BANNED(0xb2, Owner.CONVERSATION),
+  /** Address, open conversation that it has joined: nothing. */
+  OPEN_JOINED(0xb3, Owner.CONVERSATION_AFTER_NAME),
+  /** The same, the other way round. */
+  OPEN_JOINER(0xb4, Owner.CONVERSATION),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

@@ -57,6 +57,7 @@ public final class Ledger {
   private final Newcomers newcomers;
   private final Access access;
   private final Divergences divergences;
+  private final GroupAccess groups;
   private final Erasures erasures;
   private final EntryDecider decider;
   private final List<Listener> listeners = new ArrayList<>();
@@ -105,6 +106,9 @@ public final class Ledger {
 
     /** A hosted history has been held against the leader's. */
     default void compared(ConversationCopy copy, LeadersHead head) {}
+
+    /** An account may have joined or left one of this domain's groups. With null, any may have. */
+    default void regrouped(String group, @Nullable String address) {}
 
     /** A command that wrote rows or carried a ticket. */
     default void applied(Command command) {}
@@ -157,7 +161,8 @@ public final class Ledger {
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
     this.newcomers = new Newcomers(store, histories);
-    this.access = new Access(invitations, newcomers);
+    this.groups = new GroupAccess(domain, store, this::announce);
+    this.access = new Access(store, invitations, newcomers, groups);
     this.divergences = new Divergences(store, histories);
     this.erasures = new Erasures(domain, store, hallmarks);
     this.decider = new EntryDecider(this, entryStore, store, cache);
@@ -264,6 +269,10 @@ public final class Ledger {
 
   public void forget(Listener listener) {
     listeners.remove(listener);
+  }
+
+  public GroupAccess groups() {
+    return groups;
   }
 
   public String domain() {

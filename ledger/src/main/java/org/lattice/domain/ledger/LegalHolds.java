@@ -51,8 +51,9 @@ public final class LegalHolds {
   }
 
   /**
-   * A hold on a person covers each conversation to which they were ever added. That takes a read
-   * for each such hold, so it is judged in the background, and not as the log is applied.
+   * A hold on a person covers each conversation to which they were ever added, also in a group.
+   * That takes a read for each such hold, so it is judged in the background, and not as the log is
+   * applied.
    */
   static boolean cover(Store store, String conversation, long erasedMillis, long provenMillis) {
     byte[] everything = store.get(Keys.LEGAL_HOLD.of(EVERYTHING));
@@ -64,6 +65,7 @@ public final class LegalHolds {
             .anyMatch(
                 subject ->
                     subject.contains("@")
-                        && store.get(Keys.INBOX.of(subject, conversation)) != null);
+                        && (store.get(Keys.INBOX.of(subject, conversation)) != null
+                            || GroupRows.wasMember(store, conversation, subject)));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Mentions;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.domain.proto.AttentionProto.MentionRow;
 import org.lattice.domain.proto.AttentionProto.PushDue;
@@ -50,7 +51,8 @@ public final class MentionRows {
       String author = version.writer().author();
       for (Mentions.Made made : Mentions.madeBy(ops)) {
         String whom = made.whom();
-        if (whom.equals(Mentions.EVERYONE) || (takesPart.test(whom) && !whom.equals(author))) {
+        if (whom.equals(Mentions.EVERYONE)
+            || ((takesPart.test(whom) || mayBeMember(copy, whom)) && !whom.equals(author))) {
           MentionRow row =
               MentionRow.newBuilder()
                   .setWhom(whom)
@@ -78,6 +80,10 @@ public final class MentionRows {
       }
     }
     effects.ledger.store().write(rows);
+  }
+
+  private static boolean mayBeMember(ConversationCopy copy, String whom) {
+    return copy.hasGroups() && Names.isAddress(whom) && copy.isLocal(whom);
   }
 
   /** The last ones after a version, newest first. {@code whom} may be {@link Mentions#EVERYONE}. */

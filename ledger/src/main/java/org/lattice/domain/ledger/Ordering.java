@@ -10,6 +10,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.ErasureMark;
+import org.lattice.document.Group;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
@@ -59,6 +60,7 @@ final class Ordering {
     Set<String> domainsBefore = document.domains();
     LevelWish wish = Raising.newWishIn(effects, document, delta);
     document.rebaseAsSecondRelease(effects.format == 2);
+    document.limitGroups(order.getGroupsList());
     Entry entry;
     try {
       checkBase(document, delta);
@@ -81,7 +83,7 @@ final class Ordering {
           Levels.checkBeforeRaising(document, delta);
           Raising.check(ledger, document, delta, wish);
           raise(document, order);
-        } else if (wish != null && mayInvite(document, delta)) {
+        } else if (wish != null && (mayInvite(document, delta) || isMember(document, delta))) {
           Raising.check(ledger, document, delta, wish);
         }
         entry = orderWithinMemory(document, delta, order);
@@ -89,6 +91,8 @@ final class Ordering {
     } catch (Refusal refusal) {
       refuse(delta, refusal, order.getTimeMs());
       return;
+    } finally {
+      document.limitGroups(null);
     }
     effects.noteRecency(order.getRecency());
     add(document, entry, order.hasProof() ? order.getProof() : null, domainsBefore);
@@ -173,7 +177,7 @@ final class Ordering {
         && (copy.lastHashes.has(base, delta.baseHash()) || document.erased().covers(base))) {
       return;
     }
-    boolean outsider = document.version() > 0 && document.role(delta.writer().author()) == null;
+    boolean outsider = document.version() > 0 && document.mostRole(delta.writer().author()) == null;
     if (outsider || base > document.version()) {
       return; // The document refuses both, and an outsider learns nothing about its hashes.
     }
@@ -190,10 +194,23 @@ final class Ordering {
     for (int i = 0; i < delta.ops().size(); i++) {
       if (delta.ops().get(i) instanceof Op.SetParticipant set
           && copy.isLocal(set.address())
-          && mayInvite(document, delta)
-          && !ledger.invitations().existedBefore(set.address(), effects.index)) {
-        throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
+          && mayInvite(document, delta)) {
+        if (Group.is(set.address())) {
+          checkGroup(document, set.address(), delta.writer().author());
+        } else if (!ledger.invitations().existedBefore(set.address(), effects.index)) {
+          throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
+        }
       }
+    }
+  }
+
+  private void checkGroup(Conversation document, String group, String inviter) throws Refusal {
+    if (document.role(group) == null && !GroupRows.mayInvite(ledger.store(), group, inviter)) {
+      throw GroupRows.exists(ledger.store(), group)
+          ? new Refusal(
+              Refusal.FORBIDDEN,
+              "The operator of " + ledger.domain() + " does not let you add " + group + ".")
+          : new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no group " + group + ".");
     }
   }
 
@@ -227,6 +244,11 @@ final class Ordering {
     return document.version() == 0
         ? delta.creates() && copy.isLocal(delta.writer().author())
         : role == Role.EDITOR || role == Role.OWNER;
+  }
+
+  private static boolean isMember(Conversation document, Delta delta) {
+    String author = delta.writer().author();
+    return document.role(author) == null && document.mostRole(author) != null;
   }
 
   private void refuse(Delta delta, Refusal cause, long timeMillis) {

@@ -40,6 +40,7 @@ class HeldRowsTest {
       Set.of(
           Keys.SPARE,
           Keys.BLOCKED,
+          Keys.GROUP,
           Keys.ACCOUNTS_THROUGH,
           Keys.ROWS_THROUGH,
           Keys.MARKS,
@@ -89,7 +90,8 @@ class HeldRowsTest {
   void aRowStaysWithWhatItIsAbout(Keys table) {
     byte[] row =
         switch (table) {
-          case INBOX, READ, KEPT, CHOICES, MENTION, ADDED_AGAIN, FILE_CLAIM -> table.of(ANN, ID);
+          case INBOX, READ, KEPT, CHOICES, MENTION, ADDED_AGAIN, FILE_CLAIM, OPEN_JOINED ->
+              table.of(ANN, ID);
           case CHANGE, REVIEW, LATE_REVIEW, PUSH_DUE -> table.of(7L, ID);
           case AWAITS_LEVEL -> table.of("c.test", ID);
           case REPLY -> table.of("c.test/parent", ID);

@@ -69,6 +69,9 @@ public final class Admin {
       String note,
       long timeMs) {}
 
+  public record Group(
+      String address, @Nullable String directoryGroup, List<String> inviters, String state) {}
+
   /** Without a conversation, it is for all that the domain hosts. */
   public record Retention(@Nullable String conversation, int days) {}
 }

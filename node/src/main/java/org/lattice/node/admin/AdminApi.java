@@ -35,6 +35,7 @@ public final class AdminApi {
     var backup = new BackupCall(node, operators);
     var discovery = new DiscoveryCalls(node, operators);
     var records = new RecordCalls(node);
+    var groups = new GroupCalls(node);
     var problems = new Problems(node);
     node.loop().execute(problems::watch);
     new AdminApi(router, new Guard(node.loop(), operators))
@@ -58,6 +59,9 @@ public final class AdminApi {
         .add("DELETE", "/admin/accounts/{name}/tokens/{id}", accounts::revokeToken)
         .add("POST", "/admin/names", accounts::rename)
         .add("POST", "/admin/links", links::put, "remove_passwords")
+        .add("GET", "/admin/groups", groups::list)
+        .add("PUT", "/admin/groups/{name}", groups::publish, "directory_group", "inviters")
+        .add("DELETE", "/admin/groups/{name}", groups::withdraw)
         .add("GET", "/admin/doubts", accounts::doubts, "after")
         .add("POST", "/admin/dismiss-doubts", accounts::dismissDoubts)
         .add("GET", "/admin/heads", conversations::page, "after", "limit", "person")

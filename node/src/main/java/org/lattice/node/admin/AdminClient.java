@@ -385,6 +385,24 @@ public final class AdminClient {
     }
   }
 
+  public List<Admin.Group> groups() throws IOException {
+    return List.of(read(request("/admin/groups"), Admin.Group[].class));
+  }
+
+  public void publishGroup(
+      String name, @Nullable String directoryGroup, @Nullable List<String> inviters)
+      throws IOException {
+    String more =
+        query("directory_group", directoryGroup)
+            + query("inviters", inviters == null ? null : String.join(",", inviters));
+    send(request("PUT", "/admin/groups/" + encode(name) + more.replaceFirst("&", "?"), PATIENT))
+        .close();
+  }
+
+  public void withdrawGroup(String name) throws IOException {
+    send(request("DELETE", "/admin/groups/" + encode(name), PATIENT)).close();
+  }
+
   public List<Admin.Hold> holds() throws IOException {
     return List.of(read(request("/admin/holds"), Admin.Hold[].class));
   }

@@ -33,7 +33,8 @@ final class AttentionCalls {
       @Nullable MentionBody mention,
       boolean muted,
       boolean archived,
-      boolean markedUnread) {}
+      boolean markedUnread,
+      boolean joined) {}
 
   private record Chosen(
       @Nullable Boolean muted,
@@ -55,6 +56,10 @@ final class AttentionCalls {
         .thenApply(_ -> Response.empty(204));
   }
 
+  static CompletableFuture<Response> join(Call call, boolean joined) {
+    return attentions(call).join(joined).thenApply(_ -> Response.empty(204));
+  }
+
   private static Attentions attentions(Call call) {
     return new Attentions(call.whileAwaited(), call.address(), call.conversation());
   }
@@ -68,6 +73,7 @@ final class AttentionCalls {
         MentionBody.of(attention.mention()),
         attention.muted(),
         attention.archived(),
-        attention.markedUnread());
+        attention.markedUnread(),
+        attention.joined());
   }
 }

@@ -5,11 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Refusal;
 import org.lattice.domain.inbox.Attention;
 import org.lattice.domain.inbox.Filter;
 import org.lattice.domain.inbox.InboxPage;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.inbox.Summary;
+import org.lattice.domain.ledger.GroupRows;
+import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.HeldTexts;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.program.RefusedTexts;
@@ -39,6 +42,7 @@ final class InboxCalls {
       boolean muted,
       boolean archived,
       boolean markedUnread,
+      boolean joined,
       @Nullable Long match,
       long updatedMs,
       long recency,
@@ -70,9 +74,25 @@ final class InboxCalls {
             request.query("after", ""),
             (int) request.number("limit", 1, MOST_LIMIT, USUAL_LIMIT),
             call.server().queue()::isCrowded);
-    return new Inbox(call.domain(), call.address())
-        .list(query)
+    return list(call, query)
         .thenApply(page -> Bodies.json(new Page(entries(page), page.next(), page.partial())));
+  }
+
+  /** A sibling of release 0.5.0 would give the inbox in place of the open conversations. */
+  private static CompletableFuture<InboxPage> list(Call call, InboxQuery query) {
+    Inbox inbox = new Inbox(call.domain(), call.address());
+    return !query.filter().open()
+        ? inbox.list(query)
+        : call.domain()
+            .call(
+                services -> {
+                  if (services.ledger().format() < GroupRows.FIRST_FORMAT) {
+                    throw new DeniedException(
+                        Refusal.OUTDATED,
+                        "Open conversations need this server's upgrade to be finished.");
+                  }
+                  return inbox.list(query);
+                });
   }
 
   static CompletableFuture<Response> one(Call call) {
@@ -126,14 +146,17 @@ final class InboxCalls {
         : call.render(() -> Bodies.json(body.get()));
   }
 
-  /** A search, and a list of private replies, include what is archived unless they say. */
+  /** A search, and a list of private replies or open ones, has what is archived unless it says. */
   private static Filter filter(Request request) {
-    boolean seeks = !request.query("q", "").isBlank() || !request.query("parent", "").isEmpty();
+    boolean open = flag(request, "open", false);
+    boolean seeks =
+        open || !request.query("q", "").isBlank() || !request.query("parent", "").isEmpty();
     return new Filter(
         flag(request, "unread", false),
         flag(request, "mentioned", false),
         flag(request, "archived", seeks),
-        !flag(request, "archived", false));
+        !flag(request, "archived", false),
+        open);
   }
 
   private static boolean flag(Request request, String name, boolean usual) {
@@ -174,6 +197,7 @@ final class InboxCalls {
         attention.muted(),
         attention.archived(),
         attention.markedUnread(),
+        attention.joined(),
         summary.match(),
         summary.updatedMillis(),
         page.recencies().get(index),

@@ -1,9 +1,13 @@
 package org.lattice.node.api;
 
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
+import org.lattice.domain.admin.PublishedGroups;
 import org.lattice.domain.program.People;
 import org.lattice.domain.program.Reads;
 import org.lattice.domain.text.Spellings;
@@ -21,10 +25,14 @@ final class PeopleCalls {
       Reads.History history,
       CopyStatus copy) {}
 
+  private record Addable(String address, @Nullable String name) {}
+
+  private record Groups(List<Addable> groups) {}
+
   private PeopleCalls() {}
 
   static CompletableFuture<Response> lookUp(Call call) {
-    String address = address(call.request().parameter("address"));
+    String address = participant(call.request().parameter("address"));
     return People.lookUp(call.domain(), address)
         .thenApply(status -> Bodies.json(new Found(address, Bodies.name(status))));
   }
@@ -42,6 +50,23 @@ final class PeopleCalls {
   private static CompletableFuture<Response> render(
       Call call, People.Roster roster, Reads.History history, CopyStatus status) {
     return call.render(() -> status.inHeader(Bodies.json(body(roster, history, status))));
+  }
+
+  static CompletableFuture<Response> groups(Call call) {
+    return new PublishedGroups(call.domain())
+        .addableBy(call.address())
+        .thenApply(
+            all ->
+                all.stream()
+                    .map(one -> new Addable(one.address(), Strings.emptyToNull(one.name())))
+                    .toList())
+        .thenApply(groups -> Bodies.json(new Groups(groups)));
+  }
+
+  /** A person's address or a group's, in any spelling. */
+  static String participant(String given) {
+    String address = Spellings.address(given);
+    return Group.isAddress(address) ? address : address(given);
   }
 
   /** Takes any spelling. */

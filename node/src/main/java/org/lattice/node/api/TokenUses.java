@@ -32,6 +32,8 @@ final class TokenUses {
           "DELETE C/participants/{address}",
           "PUT C/read",
           "PATCH C/attention",
+          "PUT C/joined",
+          "DELETE C/joined",
           "POST C/files" ->
           new TokenUse(TokenUse.Kind.WRITE, route.subject(request));
       case "POST C/hooks/{token}" -> new TokenUse(TokenUse.Kind.HOOK, route.subject(request));
@@ -41,6 +43,7 @@ final class TokenUses {
           "GET /v1/held",
           "GET /v1/refused",
           "GET /v1/people",
+          "GET /v1/groups",
           "GET /v1/groups/{id}",
           "GET /v1/addresses/{address}",
           "GET /v1/profile",

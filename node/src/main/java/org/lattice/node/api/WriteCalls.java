@@ -130,7 +130,7 @@ final class WriteCalls {
               one ->
                   ops.add(
                       new Op.SetParticipant(
-                          PeopleCalls.address(one.address()), Bodies.role(one.role()))));
+                          PeopleCalls.participant(one.address()), Bodies.role(one.role()))));
     }
     if (body.forms() == 0) {
       return write
@@ -160,7 +160,7 @@ final class WriteCalls {
             : body.participants().stream()
                 .collect(
                     toMap(
-                        one -> PeopleCalls.address(one.address()),
+                        one -> PeopleCalls.participant(one.address()),
                         one -> Bodies.role(one.role()),
                         (_, last) -> last));
     Set<String> inherited = addresses(requireNonNullElse(body.inherited(), List.of()));
@@ -280,13 +280,13 @@ final class WriteCalls {
   static CompletableFuture<Response> setParticipant(Call call) {
     Op op =
         new Op.SetParticipant(
-            PeopleCalls.address(call.request().parameter("address")),
+            PeopleCalls.participant(call.request().parameter("address")),
             Bodies.role(call.request().json(Rank.class).role()));
     return apply(call, null, new Change.Plain(List.of(op)));
   }
 
   static CompletableFuture<Response> remove(Call call) {
-    Op op = new Op.RemoveParticipant(PeopleCalls.address(call.request().parameter("address")));
+    Op op = new Op.RemoveParticipant(PeopleCalls.participant(call.request().parameter("address")));
     return apply(call, null, new Change.Plain(List.of(op)));
   }
 

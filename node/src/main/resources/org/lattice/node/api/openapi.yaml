@@ -229,7 +229,11 @@ paths:
           schema: { type: boolean, default: false }
         - name: archived
           in: query
-          description: Only archived ones, or only the others. If it is left out, archived ones are listed only with `q` or `parent`.
+          description: Only archived ones, or only the others. If it is left out, archived ones are listed only with `q`, `parent` or `open`.
+          schema: { type: boolean }
+        - name: open
+          in: query
+          description: The conversations that are open to your domain, joined or not, in place of your inbox.
           schema: { type: boolean }
         - name: after
           in: query
@@ -849,6 +853,7 @@ paths:
                   muted: { type: boolean }
                   archived: { type: boolean }
                   markedUnread: { type: boolean }
+                  joined: { type: boolean }
         default: { $ref: "#/components/responses/Error" }
     patch:
       operationId: chooseAttention
@@ -867,6 +872,23 @@ paths:
                 version: { type: integer, description: The last version that archiving covers. The newest if left out. }
       responses:
         "204": { description: Chosen. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/conversations/{host}/{name}/joined:
+    parameters:
+      - $ref: "#/components/parameters/Host"
+      - $ref: "#/components/parameters/Name"
+    put:
+      operationId: joinConversation
+      summary: Put a conversation that is open to your domain into your inbox
+      responses:
+        "204": { description: Joined. Nobody else is told. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: unjoinConversation
+      summary: Take an open conversation out of your inbox
+      responses:
+        "204": { description: You can still find it and read it. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/conversations/{host}/{name}/names:
@@ -925,6 +947,29 @@ paths:
                   partial:
                     type: boolean
                     description: Your conversations are still being read, so ask again in a moment.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/groups:
+    get:
+      operationId: listGroups
+      summary: The groups of your domain that you may add to a conversation, each as one participant
+      responses:
+        "200":
+          description: By address.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [groups]
+                properties:
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [address]
+                      properties:
+                        address: { type: string }
+                        name: { type: string, description: Its name in your domain's directory. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/groups/{id}:
@@ -1408,6 +1453,7 @@ components:
         muted: { type: boolean, description: Only a mention by name makes it unread. }
         archived: { type: boolean, description: "Until the next mention or, unless it is muted, until others type." }
         markedUnread: { type: boolean, description: Until it is next marked as read. }
+        joined: { type: boolean, description: You have joined it as an open conversation. }
         match: { $ref: "#/components/schemas/MessageId" }
         recency: { type: integer, format: int64, description: The inbox has the highest first. It is no time. }
         updatedMs: { $ref: "#/components/schemas/Time" }
