@@ -29,6 +29,19 @@ A model that had written none of these changes read each, and asked whether the 
 | `SearchIndexTest` | As strict: it keeps the exact count, and searches after both restarts. | |
 | `OperatorSlipTest` | As strict, for the new rule of 66.5. It also requires that the whole log is kept. | |
 
+## Since 0.5.0
+
+These were judged from their diffs.
+
+| Test | Verdict |
+|---|---|
+| `GatherLevelTest` | Written anew for [the new rule](gathering-in-proportion.md). It still requires that a stall asks for nothing, and that a lasting queue reaches the limit. A new leader's backlog has no case, since it has no rule. |
+| `FullLinkTest`, `SplitBundlesTest`, `HostedFailoverTest` | Stricter: a mean beside the worst, an exact count, and a later shard with a bound on the save. |
+| `LiveWindowTest` | As strict, for a window that stays open until the turn ends. |
+| Nine system cases with 0.3.0 or 0.4.0 beside this release | Deleted with [that mixture](active-format.md). 41 of the cases with a release before 0.5.0 then ran, and ended as they should. |
+| The simulation's upgrades | Narrower: they begin at format 5, and no longer at 3 or 4. |
+| `erasure.test.ts` | Looser. The author's editor keeps its empty row, as after any deletion, and the test now passes over empty rows on both screens. It no longer requires that the next typing is a message of its own. |
+
 ## Full disks
 
 `disks_fill_during_an_operators_work.py` fills one disk or three at a chosen write of an upload, a split, a move and a drain. No process ended.
