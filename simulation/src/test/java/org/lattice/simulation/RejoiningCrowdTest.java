@@ -3,6 +3,7 @@ package org.lattice.simulation;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ class RejoiningCrowdTest extends ShardStory {
         Stream.generate(() -> new RawClient(federation, ALICE, here)).limit(AUDIENCE).toList();
     var open = ClientMessage.newBuilder().setOpen(Open.newBuilder().setConversation(talkId));
     audience.forEach(client -> client.request(open));
-    federation.await("all are shown it", () -> have(ServerMessage::hasSnapshot) == AUDIENCE);
+    awaitAll("all are shown it", ServerMessage::hasSnapshot);
     federation.account(ANN);
     anns = federation.user(ANN, here.number(), new Wire(ANN)).open(padId);
     sharded.nodes().forEach(node -> node.process().setTaskCost(ofMillis(1)));
@@ -50,7 +51,7 @@ class RejoiningCrowdTest extends ShardStory {
 
   @AfterEach
   void theAudienceCatchesUp() {
-    federation.await("all see it", () -> have(ServerMessage::hasUpdate) == AUDIENCE);
+    awaitAll("all see it", ServerMessage::hasUpdate);
     assertThat(audience).noneMatch(RawClient::isClosed);
     plug.run();
   }
@@ -75,6 +76,19 @@ class RejoiningCrowdTest extends ShardStory {
     return sharded.nodes().stream()
         .filter(node -> copy(node, LEFT).logStatus().leading() == leading)
         .toList();
+  }
+
+  /** The condition is tested after every event, so it asks only the first who still waits. */
+  private void awaitAll(String what, Predicate<ServerMessage> kind) {
+    var waiting = new ArrayDeque<>(audience);
+    federation.await(
+        what,
+        () -> {
+          while (!waiting.isEmpty() && !waiting.getFirst().received(kind).isEmpty()) {
+            waiting.removeFirst();
+          }
+          return waiting.isEmpty();
+        });
   }
 
   private long have(Predicate<ServerMessage> kind) {
