@@ -55,7 +55,7 @@ The counters `campaigns`, `hand_overs` and `resignations` now say why a leader c
 
 ## Measured
 
-**No row was run by turns.** The full-size figures are from one run before and one after the heap and the drill changed. The second also had twelve homes for six, so each had half the peers. The first five rows of the table above came later, and have not been timed under load.
+**No row of this table was run by turns.** The full-size figures are from one run before and one after the heap and the drill changed. The second also had twelve homes for six, so each had half the peers. What the table above lists came later, and no part of it was timed by itself under load.
 
 | Row | Before | After | Goal |
 |---|---|---|---|
@@ -64,8 +64,25 @@ The counters `campaigns`, `hand_overs` and `resignations` now say why a leader c
 | The giant, a killed node: the longest `saved` | 6.0 s | 4.9 s | 2 s: **missed** |
 | `kill-6-leader`, p99 of each second | 977, 264, 122 | 1,019, 507, 333, on a machine where it was 323 before the kill | Normal within 3 s: met, though normal was poor |
 | A kill on four nodes of two cores, the longest `saved` | 1.8 s | 2.1 s, while the load tool lagged by 140 ms | |
-| `three-lose-one`, the longest wait | 4.6 s | Not run | 2 s |
 | Half speed, from 10 s after | 188 and 486 ms | Not run | 250 ms |
+
+### By turns
+
+c6a4247b against 52b9c640, which has much other work too, three times each on 32 cores. Both scenarios ran at once, on 22 and 10 of them, with warm-ups of 25 and 20 s and 7 s after the kill. The cores waited 188, 44 and 27 s for their host in the earlier build's runs, and 61, 15 and 13 in the later one's.
+
+| ms | Before | After |
+|---|---|---|
+| `three-lose-one`: the longest `saved`, against a goal of 2,000 | 7,700, 5,949, 8,248 | 7,793, 8,084, 6,180 |
+| Its load tool's lag, p99 | 965, 732, 1,037 | 749, 1,151, 586 |
+| Its `saved` p99 just before the kill | 118, 120, 121 | **305, 182**, 117 |
+| Its `saved` p99 in the warm-up | 10,122, 1,513, 863 | 13,691, 1,303, 1,100 |
+| `kill-6-leader`: the longest `saved` | 1,472, 1,504, 1,268 | 1,124, 1,327, 998 |
+| Its `delivered` p99 in the third second; and before the kill | 681, 202, 351; 499, 416, 274 | 219, 338, 131; 521, 490, 272 |
+
+**`three-lose-one` is missed, and no better.** Its slowest keystrokes waited in the clients of the one worker that made 12,000 new connections, and few of those had a standby after so short a warm-up.
+It was also slower before the kill in two runs of three. We have not found why. With three nodes the long drill begins only when the clients come, so it and the compilers may still have been at work. Beginning it at the split is the first thing to try.
+
+`kill-6-leader` is back to its earlier level within 3 s, but these six cores were nearly full before the kill.
 
 ## What stands in the way
 
