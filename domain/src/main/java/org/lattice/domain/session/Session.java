@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -284,6 +285,13 @@ final class Session extends Chain.Link<Session> {
       // Later, because a caller may be walking the very lists that this changes.
       sessions.loop().execute(this::release);
     }
+  }
+
+  /** In one task, since thousands would stand before the log's own, and cost it its leader. */
+  static void closeAll(Collection<Session> sessions, Loop loop) {
+    List<Session> open = sessions.stream().filter(session -> !session.closed).toList();
+    open.forEach(session -> session.closed = true);
+    loop.execute(() -> open.forEach(Session::release));
   }
 
   long nanos() {

@@ -188,7 +188,7 @@ public final class Sessions implements Feature, Ledger.Listener {
 
   /** Ends all that a gateway has here. */
   void dismiss(Door door) {
-    door.sessions.values().forEach(Session::close);
+    Session.closeAll(door.sessions.values(), loop());
     door.sessions.clear();
     news.unsubscribe(door);
   }
