@@ -10,6 +10,7 @@ import {
 import { useSession } from "../account/session";
 import { FormError } from "../ui/dialog";
 import { describe } from "../ui/explanations";
+import { useLive } from "./use-changes";
 
 const PERIODS = ["7", "30", "90", "365"];
 
@@ -50,6 +51,7 @@ function period(days: string): string {
 }
 
 function Retention({ conversation }: { conversation: Conversation }) {
+  useLive(conversation);
   const { api, address } = useSession();
   const { id, document } = conversation;
   const [error, setError] = useState<string>();
@@ -85,6 +87,7 @@ function Retention({ conversation }: { conversation: Conversation }) {
 }
 
 function OwnersOnly({ conversation }: { conversation: Conversation }) {
+  useLive(conversation);
   const { api, address } = useSession();
   const { id, document } = conversation;
   const [wanted, setWanted] = useState<{ what: Restriction; on: boolean }>();
