@@ -33,9 +33,12 @@ final class ReceivedPackets {
     Arrays.stream(credits).forEach(Credit::close);
   }
 
-  /** Returns false for a repeat, and for one that is too far ahead to remember. */
+  /**
+   * Returns false for a repeat, and for one that is too far ahead of a gap to report. One that has
+   * arrived is no gap: bulk may wait for minutes, and any number of keystrokes must pass it.
+   */
   boolean add(long number) {
-    if (number < 0 || number - handled.through() > MOST_AHEAD || arrived.contains(number)) {
+    if (number < 0 || number - arrived.through() > MOST_AHEAD || arrived.contains(number)) {
       return false;
     }
     arrived.add(number);
