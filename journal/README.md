@@ -97,6 +97,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [A link that keystrokes alone fill](a-full-link.md) | |
 | [Catching up: a request for each conversation, or bulk pulls](catch-up.md) | Pulls and their timeouts: [one-way-to-send-history](one-way-to-send-history.md). |
 | [Backfill in bundles of packs](bundles.md) | |
+| [History that stays behind](history-that-stays-behind.md) | |
 | [What bounds a backfill](what-bounds-a-backfill.md) | |
 | [A leader with 199 peers](many-peers.md) | Repeating the last push: [one-way-to-send-history](one-way-to-send-history.md). The leader as the limit: [largest-domain](largest-domain.md). |
 | [150 domains return at once](many-return-at-once.md) | Repeated pulls and listings: [one-way-to-send-history](one-way-to-send-history.md). |
