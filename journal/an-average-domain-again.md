@@ -40,8 +40,8 @@ The rows were grouped by hand from a tree of stacks, so the smaller ones are rou
 
 | Load | Goal | Last measured | Its floor, and what stands in the way |
 |---|---|---|---|
-| `federation.json`, each group's p99, and those who never left | 150; 200 ms | Not run for this entry. An average domain alone had 110. | 95, for the relay. At [the baseline](full-size-baseline.md#the-federations-peak), machines that lost their cores. |
-| Its CPU a keystroke | 3 ms | **Missed:** 3.15 for an average domain, without TLS or the incident | About 1.3: see above |
+| `federation.json`, each group's p99, and those who never left | 150; 200 ms | **Missed** [at full size](full-size-third-series.md#the-whole-federation): 0.4-2.1 s; 36 s. An average domain alone had 110 ms. | 95, for the relay. At [the baseline](full-size-baseline.md#the-federations-peak), machines that lost their cores. |
+| Its CPU a keystroke | 3 ms | **Missed:** 4.7 at full size, and 3.15 for an average domain, without TLS or the incident | About 1.3: see above |
 | `backfill.json`, catching up | 150 s | **Met:** 92 s | [About 60](what-bounds-a-backfill.md#the-limit), within the link's budget |
 | Its live typists; returning ones | 150 ms; 1 s | **Missed:** 364 ms; 3.0 s | The host's one loop needs [3 s for the held deltas](what-bounds-a-backfill.md#the-first-four-seconds). After that, 151 ms. |
 | An open in it | 1 s | **Missed:** 1.1 s, before [the last change](what-bounds-a-backfill.md#an-open) | About 0.3 s, for a handshake and a want. It meets the same full loop. |

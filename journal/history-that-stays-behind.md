@@ -2,7 +2,7 @@
 
 In the first whole run of `federation.json` (build 52c184fd, 200 real domains, most on one-core nodes), some members
 of the incident stood 20-70 s behind, some keystrokes took 590 s to be saved, and both catch-ups missed their deadlines.
-Three causes were found. Two are fixed, and reproduced in the simulation; neither fix has run at full size. The third is open.
+Three causes were found. Two were reproduced in the simulation. The first is fixed. The second's fix is `benchmarks/variants/unfinished/urgent-answers-pass-bulk.patch`, since it changes when a copy counts as current and has had no new seeds. Neither has run at full size. The third is open.
 
 ## The ground: bulk waits for minutes on a full leader
 
