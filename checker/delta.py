@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from checker.wire import Json, MalformedError, decode
 
+MAX_RETENTION_DAYS = 36500
 MAX_DELTA_BYTES = 256 * 1024
 MAX_ITEMS = 4_000_000
 MAX_ATTRIBUTES = 64
@@ -15,6 +16,7 @@ _ADDRESS = re.compile(r"[a-z0-9][a-z0-9._+-]{0,63}@[a-z0-9.-]+")
 _SERVER = re.compile(r"_server@[a-z0-9.-]+")
 _GROUP = re.compile(r"_(all|open|g\.[a-z0-9][a-z0-9._+-]{0,63})@[a-z0-9.-]+")
 _KEY = re.compile(r"[A-Za-z0-9._-]{1,64}")
+_DAYS = re.compile(r"[1-9][0-9]{0,4}")
 _CONTROL = re.compile(
     rf"!(lock\.[1-9][0-9]{{0,15}}|ban\.{_ADDRESS.pattern}|invite|everyone|title|summary)")
 
@@ -98,6 +100,9 @@ def _is_op(op: Json) -> bool:
         case [("set_standing", {"address": address, "standing": _})]:
             return _is_participant(address)
         case [("set_attribute", attribute)]:
+            if attribute.get("key") == "!retention":
+                days = attribute.get("value", "1")
+                return bool(_DAYS.fullmatch(days)) and int(days) <= MAX_RETENTION_DAYS
             if _CONTROL.fullmatch(attribute.get("key", "")):
                 return bool(attribute.get("value", "1") == "1")
             return _are_attributes([attribute])

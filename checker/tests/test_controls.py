@@ -2,7 +2,7 @@
 
 import unittest
 
-from checker.delta import Delta, Writer
+from checker.delta import Delta, Writer, _is_op
 from checker.document import Document, RefusedError
 from checker.tests.test_levels import ANN, HOST, RAISE
 from checker.wire import Json
@@ -43,6 +43,12 @@ class ControlsTest(unittest.TestCase):
     def test_the_first_level_has_none(self) -> None:
         self.refuses(ANN, setting("!invite"), "outdated")
         self.refuses(ANN, give(CAT, "CONTRIBUTOR"), "outdated")
+
+    def test_retention_is_a_number_of_days(self) -> None:
+        for days, valid in ("30", True), ("36500", True), ("36501", False), ("030", False):
+            op = {"set_attribute": {"key": "!retention", "value": days}}
+            self.assertEqual(_is_op(op), valid, days)
+        self.assertTrue(_is_op({"set_attribute": {"key": "!retention"}}))
 
     def test_a_contributor_changes_their_own_and_ticks(self) -> None:
         self.apply(HOST, *RAISE)
