@@ -128,8 +128,8 @@ In `after` another was, and moving its 12,500 clients within four seconds cost m
 | tenth-return | 40.6 / 90.3 | 165 / 901 | 73.5 / 948 | 108 / 980 | 17.6 s, 27.6 s, 31.6 s | 0.55 | 21.08 + 7.31 (42.66) | 0.56, 14.41, 10.24 | 0.8 / 98.0 | 1,209 socket, until the client has applied it; 85.8 relay to the host, with repairs |
 | after | 41.6 / 90.3 | 120 / 427 | 53.8 / 382 | 77.0 / 437 |  | 0.50 | 18.89 + 6.68 (28.21) | 0.75, 14.99, 9.18 | 0.7 / 27.9 | 144 socket, until the client has applied it; 71.1 relay to the host, with repairs |
 
-**This run cannot say whether the build is worse than G's.** It does show that our answer to slow nodes is too narrow. Nodes 4, 10 and 11 each lost 30-55% for minutes. Only one was judged slow at a time, apart from ten seconds of overlap,
-and node 11, where the slowest 1% waited, was not judged so until after `peak`. The goal of 250 ms with one node at half speed is therefore not shown. The longest `saved` after the kill was 14.6 s.
+**This run cannot say whether the build is worse than G's.** It does show that our answer to slow nodes is too narrow. Nodes 4, 10 and 11 each lost 30-55% for minutes. In `peak` only node 4 was judged slow.
+Node 11, where the slowest 1% waited, kept its work until afterwards. The goal of 250 ms with one node at half speed is therefore not shown. The longest `saved` after the kill was 14.6 s.
 
 ## The giant with pages
 
