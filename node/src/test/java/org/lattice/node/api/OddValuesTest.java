@@ -79,7 +79,10 @@ class OddValuesTest extends ApiFixture {
       POST|C/files?name=<a.png>|content-type|x
       GET|C/files/<0>?wait=<1>||
       GET|/v1/people?q=<al>&limit=<5>||
+      GET|/v1/groups||
       GET|/v1/groups/<x>||
+      PUT|C/joined||
+      DELETE|C/joined||
       GET|/v1/blocks||
       PUT|/v1/blocks/<spam.test>||
       DELETE|/v1/blocks/<spam.test>||
@@ -104,6 +107,9 @@ class OddValuesTest extends ApiFixture {
       POST|/admin/accounts/<x>/tokens?label=<bot>||
       DELETE|/admin/accounts/<x>/tokens/<0>||
       POST|/admin/accounts/<x>/disable||
+      GET|/admin/groups||
+      PUT|/admin/groups/<x>?directory_group=<x>&inviters=<x>||
+      DELETE|/admin/groups/<x>||
       GET|/admin/heads?after=<a>&limit=<5>||
       POST|/admin/heads||[<'ID'>]
       POST|/admin/inspect||[<'ID'>]
