@@ -15,7 +15,8 @@ test("a read mark that could not be sent is sent again, even once its conversati
   let failures = 0;
   await bob.page.route("**/read", async (route) => {
     await route.fulfill({ status: 500, json: {} });
-    failures++;
+    // The first visit may mark its own version again as it ends.
+    if ((route.request().postDataJSON() as { version: number }).version === 3) failures++;
   });
   // The first mark of a visit is a call.
   await bob.page.evaluate(() => (location.hash = "#/"));
