@@ -27,9 +27,8 @@ final class FullLinkTest {
   private int keys;
 
   @ParameterizedTest
-  @CsvSource({"false, 8, 3, 700", "false, 4, 7, 1500", "true, 8, 3, 700"})
-  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(
-      boolean split, int mbitS, int drainSeconds, int mostMillis) {
+  @CsvSource({"false, 8, 3", "false, 4, 7", "true, 8, 3"})
+  void aCrowdSlowsALittleOnAThinLinkAndRecoversWithIt(boolean split, int mbitS, int drainSeconds) {
     if (split) {
       SimulatedDomain host = federation.domain("d0.test");
       boolean begun = host.call(root -> root.operator().halve(0));
@@ -46,10 +45,9 @@ final class FullLinkTest {
 
     limitLinksTo(mbitS);
     typeFor(crowd, drainSeconds);
-    // At 4 Mbit/s a reader gets four frames a second, and a look may fall just before a late one.
     IntSummaryStatistics behind =
         IntStream.range(0, 4).map(_ -> millisBehindAfterASecond(crowd, reader)).summaryStatistics();
-    assertThat(behind.getMax()).isLessThan(mostMillis);
+    assertThat(behind.getMax()).isLessThan(700);
     assertThat(behind.getAverage()).isLessThan(550);
 
     limitLinksTo(Double.POSITIVE_INFINITY);
