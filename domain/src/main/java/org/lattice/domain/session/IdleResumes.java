@@ -30,6 +30,10 @@ final class IdleResumes {
   private final SessionParts parts;
   private final BackgroundWork slowly;
   private final BackgroundWork crowd;
+
+  /** Apart from {@link SessionParts#prompt}, or typists and all who are half in would queue here. */
+  private final BackgroundWork awakened;
+
   private final QueueMeter meter;
 
   /** By conversation, the oldest first. */
@@ -47,6 +51,7 @@ final class IdleResumes {
     this.parts = parts;
     this.slowly = new BackgroundWork(parts.loop());
     this.crowd = BackgroundWork.awaited(parts.loop());
+    this.awakened = BackgroundWork.prompt(parts.loop());
     this.meter = parts.loop().meters().queue("idle_resumes");
     this.crowdEndsNanos = parts.loop().nanos();
     this.arrivals = new Allowance(CALM_ARRIVALS_PER_SECOND, CALM_BURST, crowdEndsNanos);
@@ -138,7 +143,7 @@ final class IdleResumes {
         conversation,
         _ -> {
           var sessions = LinkedHashSet.<Session>newLinkedHashSet(1);
-          parts.prompt().add(() -> resumeOne(conversation, sessions));
+          awakened.add(() -> resumeOne(conversation, sessions));
           return sessions;
         });
   }
