@@ -133,7 +133,7 @@ class ManyNodesBalanceTest extends ShardStory {
   }
 
   @Test
-  void gatewaysTurnToACopyThatHasComeBackOneAfterAnother() {
+  void gatewaysTurnToACopyThatHasComeBackOnceItIsWarmAndOneAfterAnother() {
     List<Integer> seats = requireNonNull(sharded.leader().shards().map().shard(LEFT)).nodes();
     SimulatedNode away = sharded.nodes().get(usedFromAfar().getFirst());
     SimulatedNode slow =
@@ -148,6 +148,9 @@ class ManyNodesBalanceTest extends ShardStory {
     assertThat(usedFromAfar()).doesNotContain(away.number(), slow.number());
 
     away.restart();
+    federation.runFor(ofSeconds(55));
+    assertThat(copy(away, LEFT).logStatus().serving()).isTrue();
+    assertThat(usedFromAfar()).doesNotContain(away.number());
     federation.await("one has turned", () -> usedFromAfar().contains(away.number()));
     federation.runFor(ofSeconds(1));
 

@@ -1,6 +1,7 @@
 package org.lattice.domain.session;
 
 import static org.lattice.domain.schedule.Nanos.MILLI;
+import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -33,11 +34,15 @@ import org.lattice.platform.StorageException;
 public final class Doors implements Tunnels.Owner {
   private static final long SIGN_GAP_NANOS = 100 * MILLI;
 
+  /** A node that starts in a busy domain needs about this long to compile its code. */
+  private static final long COLD_NANOS = 60 * SECOND;
+
   private final Loop loop;
   private final Tunnels tunnels;
   private final Shortcuts shortcuts;
   private final List<Door> doors = new ArrayList<>();
   private final Alarm sign;
+  private final long beganNanos;
 
   /** Null while the shard does not serve. */
   private @Nullable Sessions sessions;
@@ -61,7 +66,8 @@ public final class Doors implements Tunnels.Owner {
     this.shortcuts = shortcuts;
     this.tunnels = new Tunnels(loop, mesh, Tunnel.Limits.PASSAGE, this);
     this.sign = new Alarm(loop, this::giveSign);
-    this.doubtEndsNanos = loop.nanos();
+    this.beganNanos = loop.nanos();
+    this.doubtEndsNanos = beganNanos;
   }
 
   /** Other nodes' gateways can come from now on. */
@@ -115,6 +121,7 @@ public final class Doors implements Tunnels.Owner {
       offer
           .setServes(true)
           .setLeads(sessions.leads())
+          .setCold(loop.nanos() - beganNanos < COLD_NANOS)
           .setFromKey(serving.keys().from())
           .setToKey(serving.keys().to());
     }

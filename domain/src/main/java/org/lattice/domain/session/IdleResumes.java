@@ -31,7 +31,9 @@ final class IdleResumes {
   private final BackgroundWork slowly;
   private final BackgroundWork crowd;
 
-  /** Apart from {@link SessionParts#prompt}, or typists and all who are half in would queue here. */
+  /**
+   * Apart from {@link SessionParts#prompt}, or typists and all who are half in would queue here.
+   */
   private final BackgroundWork awakened;
 
   private final QueueMeter meter;

@@ -55,6 +55,9 @@ final class Finder implements Tunnels.Owner {
   private static final int LEAVING_LEADER_MILLIS = 20_000;
   private static final int LEAVING_SLOW_MILLIS = 5000;
 
+  /** Even a cold copy takes so many in a moment. */
+  private static final int FEW_SESSIONS = 30;
+
   // Ticks are counted, so that this thread's own pause is no silence of the others.
   private static final int TICKS_UNTIL_CUT_OFF = 3;
   private static final int TICKS_UNTIL_HOPELESS = 15;
@@ -226,6 +229,12 @@ final class Finder implements Tunnels.Owner {
     return Math.floorMod(Routes.liking(address, shard), mostMillis) * MILLI;
   }
 
+  /** A copy that would keep this gateway's clients waiting replaces only one that has failed. */
+  private boolean mayReplace(Passage present, int seat, Offer offer) {
+    boolean poor = isSlow(seat) || (offer.getCold() && present.sessions() > FEW_SESSIONS);
+    return present.node() != Mesh.nodeOf(seat) && !(poor && present.isSound(loop.nanos()));
+  }
+
   private boolean isSlow(int seat) {
     return routes.gateway().isSlow(Mesh.nodeOf(seat));
   }
@@ -288,9 +297,7 @@ final class Finder implements Tunnels.Owner {
       Passage present = routes.toShard(shard);
       if (dialed == null
           && offer.getServes()
-          && (present == null
-              || (present.node() != Mesh.nodeOf(from)
-                  && !(isSlow(from) && present.isSound(loop.nanos()))))
+          && (present == null || mayReplace(present, from, offer))
           && !routes.isOutdated(new KeyRange(offer.getFromKey(), offer.getToKey()))) {
         offers.put(from, offer.getLeads());
       }

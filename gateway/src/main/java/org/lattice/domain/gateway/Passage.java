@@ -94,6 +94,10 @@ final class Passage {
     return tunnel == null ? routes.gateway().settings().node() : Mesh.nodeOf(tunnel.address());
   }
 
+  int sessions() {
+    return parts.size();
+  }
+
   boolean isFull() {
     return out.isFull();
   }
