@@ -20,28 +20,10 @@ import picocli.CommandLine.Option;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {HoldsCommand.Add.class, HoldsCommand.Release.class, HoldsCommand.ListAll.class})
 public final class HoldsCommand {
-  static final class Subject {
-    @Option(
-        names = "--person",
-        paramLabel = "ACCOUNT",
-        description = "Each conversation that they were ever in.")
-    private @Nullable String person;
-
-    @Option(names = "--conversation", paramLabel = "ID", description = "Hosted here or elsewhere.")
-    private @Nullable String conversation;
-
-    @Option(names = "--everything", description = "Every conversation.")
-    boolean everything;
-
-    AdminClient.Subject toSubject() {
-      return new AdminClient.Subject(person, conversation);
-    }
-  }
-
   @Command(name = "add", description = "Place a hold.")
   static final class Add extends DomainCommand {
     @ArgGroup(multiplicity = "1")
-    private Subject subject = new Subject();
+    private SubjectOptions.OrPerson subject = new SubjectOptions.OrPerson();
 
     @Option(
         names = "--days",
@@ -58,10 +40,7 @@ public final class HoldsCommand {
     @Override
     int run(NodeConfig config) throws IOException {
       AdminClient node = servingNode(config);
-      if (subject.conversation != null) {
-        requireHeld(node, subject.conversation);
-      }
-      node.hold(subject.toSubject(), note, days);
+      node.hold(subject.heldBy(node), note, days);
       out().println("The hold is in force.");
       return 0;
     }
@@ -72,11 +51,11 @@ public final class HoldsCommand {
       description = "End a hold. What only it kept is then dropped for good.")
   static final class Release extends DomainCommand {
     @ArgGroup(multiplicity = "1")
-    private Subject subject = new Subject();
+    private SubjectOptions.OrPerson subject = new SubjectOptions.OrPerson();
 
     @Override
     int run(NodeConfig config) throws IOException {
-      servingNode(config).release(subject.toSubject());
+      servingNode(config).release(subject.asGiven());
       out().println("Released.");
       return 0;
     }
@@ -97,13 +76,6 @@ public final class HoldsCommand {
                     "\t", subject, Instant.ofEpochMilli(hold.timeMs()).toString(), hold.note()));
       }
       return 0;
-    }
-  }
-
-  /** A mistyped id would otherwise seem to have worked. */
-  static void requireHeld(AdminClient node, String conversation) throws IOException {
-    if (node.heads(List.of(Spellings.conversation(conversation))).getFirst().version() == 0) {
-      throw new IOException("this domain does not hold " + conversation);
     }
   }
 }

@@ -22,36 +22,18 @@ import picocli.CommandLine.Parameters;
       RetentionCommand.ListAll.class
     })
 public final class RetentionCommand {
-  static final class Subject {
-    @Option(
-        names = "--conversation",
-        paramLabel = "ID",
-        description = "One that this domain hosts.")
-    private @Nullable String conversation;
-
-    @Option(names = "--everything", description = "All that it hosts.")
-    boolean everything;
-
-    AdminClient.Subject toSubject() {
-      return new AdminClient.Subject(null, conversation);
-    }
-  }
-
   @Command(name = "set", description = "Set a period. Of two that apply, the shorter counts.")
   static final class SetPeriod extends DomainCommand {
     @Parameters(paramLabel = "DAYS")
     private int days;
 
     @ArgGroup(multiplicity = "1")
-    private Subject subject = new Subject();
+    private SubjectOptions subject = new SubjectOptions();
 
     @Override
     int run(NodeConfig config) throws IOException {
       AdminClient node = servingNode(config);
-      if (subject.conversation != null) {
-        HoldsCommand.requireHeld(node, subject.conversation);
-      }
-      node.setRetention(subject.toSubject(), days);
+      node.setRetention(subject.heldBy(node), days);
       out()
           .printf(
               "In a minute, erasing begins of what has not changed for %d days. It cannot be undone.%n",
@@ -63,11 +45,11 @@ public final class RetentionCommand {
   @Command(name = "remove", description = "Remove a period.")
   static final class Remove extends DomainCommand {
     @ArgGroup(multiplicity = "1")
-    private Subject subject = new Subject();
+    private SubjectOptions subject = new SubjectOptions();
 
     @Override
     int run(NodeConfig config) throws IOException {
-      servingNode(config).removeRetention(subject.toSubject());
+      servingNode(config).removeRetention(subject.asGiven());
       out().println("Removed.");
       return 0;
     }
