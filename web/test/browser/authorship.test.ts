@@ -86,12 +86,12 @@ test("edits that a page missed while it was offline are named too", async () => 
   await bob.reads(`Edited by ${CAROL}`);
 });
 
-test("the page says whose keys its server has only the host's word for", async () => {
+test("the page says which keys and history its server has only the host's word for", async () => {
   const { id } = await startConversation([BOB], (edits) => edits.post("Start."));
   const bob = await Person.arrive(BOB, id, { cuttable: true });
-  const noticesAfter = (vouched: string[]) =>
+  const noticesAfter = (vouched: string[], hostsWordThrough = 0n) =>
     expect.poll(() => {
-      bob.hear({ case: "status", value: { conversation: id, vouched } });
+      bob.hear({ case: "status", value: { conversation: id, vouched, hostsWordThrough } });
       return bob.page.locator(".notices").innerText();
     });
   await noticesAfter(["delta.test", "gamma.test"]).toContain(
@@ -99,6 +99,7 @@ test("the page says whose keys its server has only the host's word for", async (
   );
   await inspectWideAndNarrow(bob, "vouched");
   await noticesAfter([]).toBe("");
+  await noticesAfter([], 1n).toContain("alpha.test vouches for part of this history");
 });
 
 test("a deleted message keeps its private replies", async () => {

@@ -125,7 +125,8 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       )}
       {conversation.isOnHostsWord && (
         <Notice title={`${hostName} vouches for part of this history.`} kind="info">
-          Messages were erased from it, so your server cannot check who wrote the rest of that part.
+          It says that messages were erased. Your server cannot check what was written in that part,
+          or by whom.
         </Notice>
       )}
       {deferral && (

@@ -119,7 +119,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 out.printf("Vouched for   %s, by %s: root %s%n", domain, host, fingerprint));
     for (Range<Long> span : audit.onHostsWord().asRanges()) {
       out.printf(
-          "Host's word   versions %d to %d: an erasure has taken their authors' signatures%n",
+          "Host's word   versions %d to %d: it says that an erasure took their authors' signatures%n",
           span.lowerEndpoint() + 1, span.upperEndpoint());
     }
     audit

@@ -38,6 +38,8 @@ final class ConversationRecord {
   /** Kept back, since the next key may delete the letter beside it. */
   private @Nullable Cut cut;
 
+  private long hostsWordThrough;
+
   private record Cut(Version first, long message, int position, StringBuilder text) {}
 
   private record File(String digest, String name, String path) {}
@@ -71,6 +73,7 @@ final class ConversationRecord {
     List<Deletion> deletions = counts ? Deletion.by(version.entry(), document) : List.of();
     Map<String, String> attributes = document.attributes();
     document.replay(version.entry(), () -> true);
+    hostsWordThrough = version.isOnHostsWord() ? version.number() : hostsWordThrough;
     if (counts) {
       deletions.forEach(deletion -> addDeletion(version, deletion));
       version.entry().ops().forEach(op -> add(version, op, attributes));
@@ -79,8 +82,11 @@ final class ConversationRecord {
 
   void finish() {
     endCut();
-    out.writeEndArray()
-        .writeNumberProperty("version", document.version())
+    out.writeEndArray();
+    if (hostsWordThrough > 0) {
+      out.writeNumberProperty("hosts_word_through", hostsWordThrough);
+    }
+    out.writeNumberProperty("version", document.version())
         .writeStringProperty("hash", HexFormat.of().formatHex(document.hash().toByteArray()))
         .writePOJOProperty("attributes", document.attributes())
         .writePOJOProperty(

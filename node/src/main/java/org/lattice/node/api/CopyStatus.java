@@ -1,5 +1,7 @@
 package org.lattice.node.api;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Strings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -37,8 +39,17 @@ record CopyStatus(
         status.getHostsWordThrough() == 0 ? null : status.getHostsWordThrough());
   }
 
-  /** For a reader of a transcript, if the copy is stopped or known to be behind. */
+  /** For a reader of a transcript, if there is reason to doubt it. */
   @Nullable String warning() {
+    String unsigned =
+        hostsWordThrough == null
+            ? null
+            : "Only its host vouches for some of what was written up to version %d, and by whom."
+                .formatted(hostsWordThrough);
+    return Strings.emptyToNull(Joiner.on(' ').skipNulls().join(lateness(), unsigned));
+  }
+
+  private @Nullable String lateness() {
     if (reason != null) {
       return "This copy is stopped, and may lack later changes: " + reason + ".";
     }
