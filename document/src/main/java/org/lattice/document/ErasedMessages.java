@@ -34,6 +34,11 @@ public record ErasedMessages(
     return span != null && version <= span.getValue();
   }
 
+  /** Whether they cover any version up to this one. */
+  public boolean reach(long version) {
+    return spans.lowerKey(version) != null;
+  }
+
   /** Whether what a version did to a message is erased. */
   public boolean covers(long version, long message) {
     return version <= through(message) && covers(version);

@@ -306,6 +306,58 @@ final class MessageErasureTest extends ErasureStory {
   }
 
   @Test
+  void aHostThatIsRestoredFromAfterItsErasureListsALaterDomain() {
+    erase(ALICE, by(BOB));
+    awaitErased();
+    ByteString backup = backUp(A);
+    federation.enrol("dan@" + D);
+    federation.linkDown(D);
+    save(new Op.SetParticipant("dan@" + D, Role.EDITOR));
+    assertThat(listed()).containsEntry(D, PENDING);
+    federation.heal(D);
+    federation.runFor(ofMinutes(3));
+    assertThat(listed()).containsEntry(D, ERASED);
+
+    federation.domain(A).restore(backup, SimulatedDomain.NODES);
+    federation.runFor(ofMinutes(1));
+    assertThat(listed()).containsEntry(D, ERASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerMemberErasesAgainAfterItsRestore(boolean hadLeft) {
+    ByteString earlier = backUp(B);
+    save(new Op.RemoveParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+    ByteString backup = hadLeft ? backUp(B) : earlier;
+    erase(ALICE, by(BOB));
+    awaitErased();
+
+    federation.domain(B).restore(backup, SimulatedDomain.NODES);
+    federation.runFor(ofSeconds(20));
+    awaitErased();
+    assertSettled();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberThatIsRestoredFromBeforeItCameErasesWhatAHostsHoldSendsAgain(boolean whole) {
+    String dan = "dan@" + D;
+    federation.enrol(dan);
+    ByteString backup = backUp(D);
+    save(new Op.SetParticipant(dan, Role.EDITOR));
+    save(new Op.RemoveParticipant(dan));
+    hold(A, PAD);
+    var _ = await(whole ? erasure(ALICE).erase() : erasure(ALICE).messages(by(BOB), true));
+    federation.runFor(ofMinutes(3));
+    assertThat(traces(D)).isEmpty();
+
+    federation.domain(D).restore(backup, SimulatedDomain.NODES);
+    federation.runFor(ofMinutes(3));
+    assertThat(traces(D)).isEmpty();
+  }
+
+  @Test
   void aFormerMemberErasesAndCanReturn() throws Exception {
     save(new Op.RemoveParticipant(BOB));
     User.type(carol, "after Bob");

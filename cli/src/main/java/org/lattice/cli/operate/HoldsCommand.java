@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.text.Spellings;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;

@@ -3,13 +3,11 @@ package org.lattice.cli.operate;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import org.lattice.node.NodeConfig;
 import org.lattice.node.admin.Admin;
 import org.lattice.node.admin.AdminClient;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(

@@ -1,11 +1,11 @@
 package org.lattice.cli.operate;
 
-import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import org.lattice.domain.text.Spellings;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.lattice.domain.text.Spellings;
 import org.lattice.node.admin.AdminClient;
+import picocli.CommandLine.Option;
 
 /** What a hold or a period of retention is for. Exactly one of its options is given. */
 class SubjectOptions {

@@ -111,6 +111,11 @@ final class Blankings {
     }
   }
 
+  /** For a domain that has left, and so never gets the mark. */
+  void open(String conversation, long mark) {
+    log(conversation, BlankingStep.newBuilder().setMark(mark).setOpen(true));
+  }
+
   void heard(String conversation, BlankingRow row, String domain, ErasureState state) {
     var heard = ErasureStep.Heard.newBuilder().setDomain(domain).setState(state);
     log(conversation, step(row).setHeard(heard));

@@ -53,13 +53,7 @@ final class HostBlankings {
     }
     Supplier<BlankingNotice> signed = Suppliers.memoize(() -> signedPlan(conversation));
     boolean awaitsSome = false;
-    for (String member : ledger.conversation(conversation).members().domains()) {
-      // It came after the mark, and its receipt may have been lost to a restore.
-      if (!member.equals(ledger.domain()) && !row.containsHeard(member)) {
-        blankings.heard(conversation, row, member, ErasureState.PENDING);
-        awaitsSome = true;
-      }
-    }
+
     for (Map.Entry<String, ErasureState> member : row.getHeardMap().entrySet()) {
       ErasureState state = member.getValue();
       if (state == ErasureState.PENDING || state == ErasureState.ERASING) {
@@ -76,7 +70,6 @@ final class HostBlankings {
     }
   }
 
-  /** A domain that was invited after the mark may have been sent the erased text too. */
   void receipt(PeerChannel link, String conversation, BlankingReceipt receipt) {
     BlankingRow row = term.erasures().ofMessages(conversation);
     if (!ErasureWords.isReceipt(receipt.getState())) {

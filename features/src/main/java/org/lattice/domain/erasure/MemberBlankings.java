@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.ErasedMessages;
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -14,7 +15,6 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
-import org.lattice.domain.proto.RecordsProto.BlankingStep;
 import org.lattice.protocol.Signatures;
 import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
@@ -73,12 +73,25 @@ final class MemberBlankings {
     }
   }
 
+  /** A restore may have brought the text back, after the host had heard that it was gone. */
+  void reminded(PeerChannel link, String conversation, long mark) {
+    ConversationCopy copy = ledger.conversation(conversation);
+    if (mark > copy.erasureMark() && mark <= Limits.VERSIONS && !copy.forked()) {
+      if (copy.version() > 0) {
+        blankings.open(conversation, mark);
+      } else {
+        // The history is on its way. The host then repeats its notice.
+        receipt(link, conversation, mark, ErasureState.PENDING);
+      }
+    }
+  }
+
   private void openAfterLeaving(PeerChannel link, ConversationCopy copy, BlankingNotice notice) {
-    long untouched = BlankingPass.erasedBy(notice.getBlanking()).spans().firstKey();
-    if (Math.max(copy.version(), notice.getReadable()) <= untouched) {
+    ErasedMessages erased = BlankingPass.erasedBy(notice.getBlanking());
+    if (!erased.reach(Math.max(copy.version(), notice.getReadable()))) {
       answer(link, copy.id(), notice, ErasureState.ERASED);
     } else if (copy.version() > 0 && copy.version() >= notice.getReadable()) {
-      blankings.log(copy.id(), BlankingStep.newBuilder().setMark(notice.getMark()).setOpen(true));
+      blankings.open(copy.id(), notice.getMark());
     }
   }
 

@@ -81,6 +81,8 @@ final class MemberErasures {
       if (answer.getErased() && term.holds(id, link.peer()) && term.erasures().of(id) == null) {
         // A restore has brought it back, perhaps after its host had heard that it was gone.
         tell(link, id).setReceipt(ErasureReceipt.getDefaultInstance());
+      } else if (answer.getErasureMark() != 0 && term.holds(id, link.peer())) {
+        blankings.reminded(link, id, answer.getErasureMark());
       }
     }
     if (packet.hasReportAfter() && packet.getReportAfter().isEmpty() && reminded.add(link.peer())) {

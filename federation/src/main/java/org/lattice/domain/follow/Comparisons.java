@@ -145,7 +145,8 @@ public final class Comparisons implements Ledger.Listener {
             .filter(term.ledger()::trusts)
             .sorted()
             .toList();
-    if (others.isEmpty() || copy.isBorrowed()) {
+    // A stand-in proves nothing, and release 0.5.0 would take it for the proof of a fork.
+    if (others.isEmpty() || copy.isBorrowed() || Blanks.isStandIn(copy.hash())) {
       return;
     }
     int start = term.loop().random().nextInt(others.size());

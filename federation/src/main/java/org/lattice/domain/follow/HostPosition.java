@@ -70,6 +70,9 @@ final class HostPosition {
     if (own != level) {
       level = own;
       heard = 0;
+      if (term.ledger().cache().restores().any()) {
+        epoch = 0; // At its old level, it could not hear which erasures the restore had undone.
+      }
     }
     heardOnConnection = false;
     confirmed = Confirmation.getDefaultInstance();

@@ -5,6 +5,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Levels;
 import org.lattice.domain.host.Unsent.Urgency;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -519,7 +521,11 @@ final class HistoryFeed {
   private Answer.Builder answer(Want want, ConversationCopy copy, long readable) {
     Head.Builder head = Head.newBuilder().setConversation(copy.id()).setVersion(readable);
     if (readable > 0 && want.getWantsHash()) {
-      head.setHash(ledger.histories().hashAt(copy, readable));
+      ByteString hash = ledger.histories().hashAt(copy, readable);
+      // Release 0.5.0 would take a stand-in for the hash of another history.
+      if (link.level() > Levels.FIRST || !Blanks.isStandIn(hash)) {
+        head.setHash(hash);
+      }
     }
     boolean erased = copy.isErased() && copy.members().domains().contains(link.peer());
     boolean recovering = ledger.isRecovering() || (erased && link.level() > Levels.FIRST);
@@ -530,7 +536,8 @@ final class HistoryFeed {
         .setWant(want.getId())
         .setHead(head)
         .setRecovering(recovering)
-        .setErased(erased);
+        .setErased(erased)
+        .setErasureMark(ledger.erasures().markAfter(copy, readable));
   }
 
   private void named(Unsent entry) {

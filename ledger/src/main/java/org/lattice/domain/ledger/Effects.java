@@ -84,6 +84,9 @@ final class Effects {
     Set<String> localsBefore = copy.locals;
     if (!segment.outline().messagesOnly()) {
       updateLocals(segment, orderedNow);
+      if (copy.erasureMark != 0 && copy.hosted()) {
+        new MessageErasing(this).noteMembers();
+      }
     }
     if (format >= 4 && segment.outline().mentions()) {
       MentionRows.note(this, segment, localsBefore);

@@ -45,6 +45,7 @@ public final class Erasures {
   private final Store store;
   private final Hallmarks hallmarks;
   private ErasureAudit audit = ErasureAudit.NONE;
+  private long begun;
 
   Erasures(String domain, Store store, Hallmarks hallmarks) {
     this.domain = domain;
@@ -57,7 +58,13 @@ public final class Erasures {
   }
 
   void audit(ConversationCopy copy, boolean dropped, long mark, String by) {
+    begun += dropped ? 0 : 1;
     audit.record(new ErasureAudit.Step(copy.id(), dropped, mark, by));
+  }
+
+  /** How many this copy has applied since it opened. */
+  long begun() {
+    return begun;
   }
 
   public @Nullable ErasureRow of(String conversation) {
@@ -126,6 +133,14 @@ public final class Erasures {
   public Blanking plan(String conversation) {
     return Stored.parse(
         Blanking.parser(), requireNonNull(store.get(Keys.BLANKING_PLAN.of(conversation))));
+  }
+
+  /** A hosted conversation's last mark, if it follows that version and erases some up to it. */
+  public long markAfter(ConversationCopy copy, long version) {
+    BlankingRow row = copy.hosted() && version < copy.erasureMark ? ofMessages(copy.id()) : null;
+    return row != null && row.getPlanned() && BlankingPass.erasedBy(plan(copy.id())).reach(version)
+        ? row.getMark()
+        : 0;
   }
 
   public ErasureState state(String conversation, BlankingRow row, long provenMillis) {

@@ -44,13 +44,30 @@ final class MessageErasing {
             .setWaitsSinceMs(before.getWaitsSinceMs())
             .setScrub(before.getScrub());
     if (copy.hosted()) {
-      copy.members.domains().forEach(member -> row.putHeard(member, ErasureState.PENDING));
-      row.removeHeard(ledger.domain());
+      addMembers(row);
     } else {
       row.putHeard(ledger.domain(), ErasureState.PENDING);
     }
     store(row, new Store.Batch());
     ledger.erasures().audit(copy, false, mark, "");
+  }
+
+  /** A domain that comes after the mark may be sent the erased text too. */
+  void noteMembers() {
+    BlankingRow before = row();
+    if (before != null) {
+      BlankingRow.Builder row = addMembers(before.toBuilder());
+      if (row.getHeardCount() > before.getHeardCount()) {
+        store(row, new Store.Batch());
+      }
+    }
+  }
+
+  private BlankingRow.Builder addMembers(BlankingRow.Builder row) {
+    for (String member : copy.members.domains()) {
+      row.putHeard(member, row.getHeardOrDefault(member, ErasureState.PENDING));
+    }
+    return row.removeHeard(ledger.domain());
   }
 
   /** The copy has lost versions. What is left is of a history that never came to the mark. */

@@ -11,6 +11,7 @@ import org.lattice.document.Names;
 import org.lattice.domain.ledger.ServedPacks.Member;
 import org.lattice.domain.ledger.ServedPacks.Piece;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Pack;
 import org.lattice.protocol.PlainSegment;
@@ -25,6 +26,7 @@ import org.lattice.trust.proto.TrustProto.Proof;
  *
  * <p>It leaves out whatever needs the loop, or gains nothing: history that is not stored yet, needs
  * a new signature or a {@link Patches patch}, or is in a large block. The member then wants that.
+ * So it does what is erased, if only the answer to a want would tell it so.
  */
 final class PackEdition {
   private static final int PACK_WEIGHT = 300;
@@ -36,6 +38,7 @@ final class PackEdition {
   private static final int MOST_BUNDLE_BYTES = 192 << 10;
 
   final long rewrites;
+  final long erasures;
   final ByteString signer;
 
   private final Ledger ledger;
@@ -46,16 +49,19 @@ final class PackEdition {
   private record Place(String conversation, long after) {}
 
   /**
+   * @param mark the last that had erased messages, or 0
    * @param last the store had no later version
    * @param weight includes that of its members, if no earlier pack had the same
    */
-  private record Made(Piece piece, Members members, long end, boolean last, int weight) {}
+  private record Made(
+      Piece piece, Members members, long end, long mark, boolean last, int weight) {}
 
   /** On the loop. */
   PackEdition(Ledger ledger, long mostBytes) {
     this.ledger = ledger;
     this.store = ledger.store();
     this.rewrites = ledger.histories().blocks.rewrites();
+    this.erasures = ledger.erasures().begun();
     this.signer = ledger.signers().own().id();
     this.made = cache(mostBytes - mostBytes / MEMBERS_SHARE, (_, pack) -> pack.weight());
     this.memberLists = cache(mostBytes / MEMBERS_SHARE, (_, members) -> (int) members.weight());
@@ -85,7 +91,9 @@ final class PackEdition {
           made.put(place, next);
           fresh++;
         }
-        if (next == null || member.readable(next.members(), next.end()) < next.end()) {
+        if (next == null
+            || member.readable(next.members(), Long.MAX_VALUE)
+                < Math.max(next.end(), next.mark())) {
           break;
         }
         bundle.add(next.piece());
@@ -114,7 +122,9 @@ final class PackEdition {
       memberLists.put(members.bytes(), members);
       weight += (int) members.weight();
     }
-    if (row.getRetreatIndex() != 0 || place.after() < 0) {
+    if (row.getRetreatIndex() != 0
+        || row.getErasure() != ErasureStage.UNERASED
+        || place.after() < 0) {
       return null;
     }
     List<PlainSegment> blocks = blocks(place, member.readable(members, row.getVersion()));
@@ -126,6 +136,7 @@ final class PackEdition {
             new Piece(packed, (int) extent.entries(), (int) extent.bytes()),
             members,
             extent.end(),
+            row.getErasureMark(),
             extent.end() == row.getVersion(),
             weight + packed.getSerializedSize());
       }

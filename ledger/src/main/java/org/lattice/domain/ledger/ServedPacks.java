@@ -47,7 +47,7 @@ public final class ServedPacks {
     private final List<Piece> pieces = new ArrayList<>();
     private int fresh;
 
-    /** Empty once history has been cut, or the domain has another key. */
+    /** Empty once history has been cut or erased, or the domain has another key. */
     public List<Piece> pieces() {
       return isCurrent(source) ? pieces : List.of();
     }
@@ -91,6 +91,7 @@ public final class ServedPacks {
 
   private boolean isCurrent(PackEdition made) {
     return made.rewrites == ledger.histories().blocks.rewrites()
+        && made.erasures == ledger.erasures().begun()
         && made.signer.equals(ledger.signers().own().id());
   }
 }

@@ -1,8 +1,9 @@
 package org.lattice.node.api;
 
-import org.lattice.protocol.proto.ClientProto.Status;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.lattice.protocol.proto.ClientProto.Status;
 
 class CopyStatusTest {
   @Test
