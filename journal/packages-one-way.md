@@ -42,3 +42,9 @@ which is cheap for a keystroke, and `cancel` drops it. The two `Scope`s were not
 | `Subscription` | `HostSubscription`, `EventSubscription` |
 | `Connection`, but for the network's | `PeerConnection`, `NodeConnection`, `ClientInput` |
 | `program.Line`, the log's `Leadership`, the relay's `Alarm` | `LocalConnection`, `Leading`, `TickTimer` |
+
+## The arrow that stays
+
+`split`, `files`, `people` and `erasure` use `lead.Leadership`, and that is `cluster`'s only tie to `federation`. A small interface was planned in its place.
+But `split` alone sends and attempts commands, asks the siblings, listens for a new term, holds the leader's rounds, writes an entry alone, and reads and moves the leader's time.
+The interface would be most of two classes, with one implementation, so we did not write it. Moving `Rounds` and the leader's time down to `ledger` first would make it small.

@@ -12,6 +12,8 @@ test("a read mark that could not be sent is sent again, even once its conversati
   const readVersion = async () =>
     (await api.inbox({ limit: 20 })).conversations.find(({ id }) => id === alice.id)?.readVersion;
   await expect.poll(readVersion).toBe(2);
+  // News could send the mark over the socket instead, and confirm it.
+  bob.hearsNews = false;
   let failures = 0;
   await bob.page.route("**/read", async (route) => {
     await route.fulfill({ status: 500, json: {} });
@@ -28,7 +30,9 @@ test("a read mark that could not be sent is sent again, even once its conversati
   await bob.message(0).waitFor({ state: "detached" });
   const before = failures;
   await expect.poll(() => failures).toBeGreaterThan(before + 1);
+  const accepted = bob.page.waitForResponse((it) => it.url().endsWith("/read") && it.ok());
   await bob.page.unroute("**/read");
+  await accepted;
   await expect.poll(readVersion).toBe(3);
 });
 

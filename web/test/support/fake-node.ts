@@ -18,6 +18,13 @@ export function askingToGather(frame: string | Buffer, gatherMs: number): string
   return Buffer.from(toBinary(wire.ServerFrameSchema, fields));
 }
 
+export function withoutInboxNews(frame: string | Buffer): string | Buffer {
+  if (typeof frame === "string") return frame;
+  const fields = fromBinary(wire.ServerFrameSchema, frame);
+  fields.messages = fields.messages.filter(({ kind }) => kind.case !== "inboxNews");
+  return Buffer.from(toBinary(wire.ServerFrameSchema, fields));
+}
+
 /** The far end of one socket, which does only what a test tells it to. */
 export class FakeNode implements Socket {
   binaryType = "";

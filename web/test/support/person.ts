@@ -8,7 +8,7 @@ import {
 } from "playwright-core";
 import { beforeEach, expect, inject, onTestFinished } from "vitest";
 import { openContext } from "./browser";
-import { askingToGather, frameOf, type ServerKind } from "./fake-node";
+import { askingToGather, frameOf, type ServerKind, withoutInboxNews } from "./fake-node";
 import {
   ALICE,
   BOB,
@@ -38,6 +38,8 @@ export class Person {
   linked = true;
   /** Makes a cuttable person's server seem past its capacity. */
   gatherMs = 0;
+  /** While false, a cuttable person gets no inbox news. */
+  hearsNews = true;
   private readonly sockets = new Set<WebSocketRoute>();
   private held: (() => void)[] | undefined;
 
@@ -285,8 +287,9 @@ export class Person {
       let alive = true;
       socket.onMessage((message) => (alive &&= this.linked) && server.send(message));
       server.onMessage((message) => {
+        const heard = this.hearsNews ? message : withoutInboxNews(message);
         const deliver = () =>
-          (alive &&= this.linked) && socket.send(askingToGather(message, this.gatherMs));
+          (alive &&= this.linked) && socket.send(askingToGather(heard, this.gatherMs));
         if (this.held) this.held.push(deliver);
         else deliver();
       });
