@@ -358,6 +358,20 @@ final class MessageErasureTest extends ErasureStory {
   }
 
   @Test
+  void aFormerMemberAnswersOpensWhileItScrubs() {
+    save(new Op.RemoveParticipant(BOB));
+    federation.runFor(ofSeconds(5));
+    erase(ALICE, by(BOB));
+
+    User again = federation.user(BOB);
+    long end = federation.scheduler().nanos() + ofSeconds(30).toNanos();
+    while (federation.scheduler().nanos() < end) {
+      federation.await("Bob is turned away", again.open(PAD)::isClosed);
+    }
+    assertThat(listed()).containsEntry(B, ERASED);
+  }
+
+  @Test
   void aFormerMemberErasesAndCanReturn() throws Exception {
     save(new Op.RemoveParticipant(BOB));
     User.type(carol, "after Bob");

@@ -155,7 +155,8 @@ public final class BlankingSwap {
       batch.delete(Keys.RENEWED_HEAD.of(id));
     }
     Conversation document = needsDocument(copy) ? ledger.documents().of(copy) : copy.document;
-    if (document != null && erased.covers(document.version())) {
+    boolean dropped = document != null && erased.covers(document.version());
+    if (dropped) {
       copy.document = null;
     } else if (document != null && erased.covers(copy.storedDocumentVersion)) {
       ledger.cache().keepNow(copy);
@@ -165,6 +166,10 @@ public final class BlankingSwap {
       batch.delete(Keys.DOCUMENT.of(id));
     }
     ledger.cache().rewritten(copy, batch);
+    ConversationCopy.Reader reader = copy.reader();
+    if (dropped && reader != null) {
+      reader.refresh();
+    }
   }
 
   private void delete(Keys table, Predicate<byte[]> which, Store.Batch batch) {
