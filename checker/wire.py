@@ -59,8 +59,9 @@ _FIELDS = {
     "Saved": "conversation:text writer:int number:int version:int hash:bytes gather_ms:int",
     "Refused": "conversation:text writer:int number:int code:text reason:text",
     "Deferred": "conversation:text writer:int number:int reason:text retry_ms:int",
-    "Closed": "conversation:text cause:cause",
-    "Status": "conversation:text state:state version:int target:int reason:text vouched:*text",
+    "Closed": "conversation:text cause:cause erased:int",
+    "Status": "conversation:text state:state version:int target:int reason:text vouched:*text "
+    "hosts_word_through:int groups:*text",
     "Goodbye": "cause:farewell reason:text",
 }
 
