@@ -9,11 +9,14 @@ import static org.lattice.simulation.User.type;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.OpenConversation;
 import org.lattice.domain.gateway.Gateway;
 import org.lattice.domain.session.Sessions;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ClientProto.Welcome;
 
 /** Nodes that count 30 clients as quick to move, with about 100 on each follower. */
 class StandbyTest {
@@ -68,6 +71,21 @@ class StandbyTest {
             .sum();
     assertThat(elsewhere - (CLIENTS - stranded)).isGreaterThanOrEqualTo(stranded - QUICK);
     assertEveryoneSeesTyping();
+  }
+
+  @Test
+  void aCrowdIsToldOfTheSiblingsInBothOrders() {
+    SimulatedNode crowded = follower();
+    List<RawClient> clients =
+        Stream.generate(() -> new RawClient(federation, ANN, crowded)).limit(20).toList();
+    federation.runFor(ofSeconds(1));
+
+    List<Welcome> welcomes =
+        clients.stream()
+            .map(client -> client.received(ServerMessage::hasWelcome).getFirst().getWelcome())
+            .toList();
+    assertThat(welcomes.stream().map(Welcome::getNodesList).distinct()).hasSize(2);
+    assertThat(welcomes.stream().map(one -> one.getNodes(one.getNode())).distinct()).hasSize(1);
   }
 
   @Test

@@ -101,7 +101,7 @@ final class Connection extends Chain.Link<Connection> {
 
   void signIn(String token) {
     standsBy = false;
-    gateway.standbys().remove(this, standsByFor);
+    gateway.standbys().use(this, standsByFor);
     gateway.connections().add(this);
     dealings.signIn(Tokens.key(token));
   }
@@ -164,7 +164,8 @@ final class Connection extends Chain.Link<Connection> {
 
   private List<String> dealNodes() {
     toldNodes = gateway.nodes();
-    return toldNodes.dealt(gateway.settings().node(), gateway.loop().random());
+    boolean crowd = gateway.clients() >= gateway.settings().crowd();
+    return toldNodes.dealt(gateway.settings().node(), crowd, gateway.loop().random());
   }
 
   /** The answer to its {@link #offer}. */

@@ -33,10 +33,10 @@ record NodeList(List<Integer> numbers, List<String> urls) {
 
   /**
    * For one client of that node, which keeps its place. A client goes to the next when its own
-   * fails, so among many nodes each is given another order.
+   * fails, so in a {@code crowd}, or among many nodes, each is given another order.
    */
-  List<String> dealt(int node, RandomGenerator random) {
-    if (urls.size() <= ShardMap.SEATS || placeOf(node) < 0) {
+  List<String> dealt(int node, boolean crowd, RandomGenerator random) {
+    if ((!crowd && urls.size() <= ShardMap.SEATS) || placeOf(node) < 0) {
       return urls;
     }
     List<String> mixed = new ArrayList<>(urls);
