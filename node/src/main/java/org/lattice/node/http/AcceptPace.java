@@ -17,9 +17,12 @@ final class AcceptPace extends ChannelInboundHandlerAdapter {
   private static final int MOST_PER_TURN = 64;
 
   private final LongSupplier clock;
+  private final int threads;
   private long lastNanos;
 
-  AcceptPace(LongSupplier clock) {
+  /** So many {@code threads} share the connections. */
+  AcceptPace(LongSupplier clock, int threads) {
+    this.threads = threads;
     this.clock = clock;
     this.lastNanos = clock.getAsLong();
   }
@@ -29,7 +32,8 @@ final class AcceptPace extends ChannelInboundHandlerAdapter {
     long now = clock.getAsLong();
     DefaultMaxMessagesRecvByteBufAllocator reads =
         context.channel().config().getRecvByteBufAllocator();
-    reads.maxMessagesPerRead(Math.clamp((now - lastNanos) / NANOS_PER_ACCEPT, 1, MOST_PER_TURN));
+    int each = Math.clamp((now - lastNanos) / NANOS_PER_ACCEPT, 1, MOST_PER_TURN);
+    reads.maxMessagesPerRead(each * threads);
     lastNanos = now;
     context.fireChannelReadComplete();
   }

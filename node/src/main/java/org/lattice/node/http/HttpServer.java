@@ -97,7 +97,7 @@ public final class HttpServer {
     }
     ChannelFuture bound =
         Transport.server(group)
-            .handler(new AcceptPace(System::nanoTime))
+            .handler(new AcceptPace(System::nanoTime, threads.size()))
             // The crowd then waits in the kernel, and not here for its first bytes.
             .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
             .childOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS)

@@ -10,11 +10,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AcceptPaceTest {
   private long nanos;
-  private final EmbeddedChannel server = new EmbeddedChannel(new AcceptPace(() -> nanos));
 
   @ParameterizedTest
-  @CsvSource({"100, 1", "2000, 4", "5000000, 64"})
-  void longerTurnsAcceptMore(long turnMicros, int connections) {
+  @CsvSource({"100, 1, 1", "2000, 1, 4", "5000000, 1, 64", "2000, 2, 8"})
+  void longerTurnsAndMoreThreadsAcceptMore(long turnMicros, int threads, int connections) {
+    EmbeddedChannel server = new EmbeddedChannel(new AcceptPace(() -> nanos, threads));
     nanos += MICROSECONDS.toNanos(turnMicros);
     server.pipeline().fireChannelReadComplete();
 
