@@ -4,6 +4,8 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultSelectStrategyFactory;
@@ -21,6 +23,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -36,6 +39,14 @@ public final class Transport {
 
   private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
+  /** IP_LOCAL_PORT_RANGE. The machine's own range still applies. */
+  private static final ChannelOption<Integer> LOCAL_PORT_RANGE =
+      new IntegerUnixChannelOption("IP_LOCAL_PORT_RANGE", 0, 51);
+
+  private static final int ALL_PORTS = 0xffff_0001;
+
+  private static volatile boolean oddPortsToo;
+
   private Transport() {}
 
   public static EventLoopGroup newGroup(String name, int threads) {
@@ -49,8 +60,29 @@ public final class Transport {
   public static Bootstrap client(EventLoopGroup group) {
     return new Bootstrap()
         .group(group)
-        .channel(LINUX ? EpollSocketChannel.class : NioSocketChannel.class)
+        .channelFactory((ChannelFactory<Channel>) Transport::newSocket)
         .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /**
+   * For a process that makes many thousands of connections to one server. Linux tries every even
+   * port before an odd one, so beyond about 14,000 each connection costs thirty times as much.
+   * Other processes should leave the odd ones to servers. See journal/the-seconds-after-a-loss.md.
+   */
+  public static void useOddPortsToo() {
+    oddPortsToo = true;
+  }
+
+  private static Channel newSocket() {
+    Channel socket = LINUX ? new EpollSocketChannel() : new NioSocketChannel();
+    if (LINUX && oddPortsToo) {
+      try {
+        socket.config().setOption(LOCAL_PORT_RANGE, ALL_PORTS);
+      } catch (ChannelException _) {
+        oddPortsToo = false; // The kernel is older than that option.
+      }
+    }
+    return socket;
   }
 
   public static ServerBootstrap server(EventLoopGroup group) {

@@ -12,11 +12,15 @@ import org.lattice.load.progress.Progress;
 import org.lattice.load.progress.Script;
 import org.lattice.load.progress.Timeline;
 import org.lattice.network.NettyLoop;
+import org.lattice.network.Transport;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The worker process, which its machine's supervisor starts and ends. */
 public final class WorkerMain {
   private static final Duration CLOCK_EVERY = Duration.ofMillis(200);
+
+  /** With their standbys or their pages' calls, so many can use up the even ports. */
+  private static final int MANY_CLIENTS = 7000;
 
   /** Which worker this is, and where its files go. */
   public record Job(Path run, int index, int threads, Path out, @Nullable Path recordDir) {
@@ -37,6 +41,9 @@ public final class WorkerMain {
         Progress.join(run.board(), run.id(), RunFolder.workerPart(job.index()), CLOCK_EVERY);
     var timeline = new Timeline(run.scenario().phases().size());
     var context = WorkerContext.of(run, job.index(), progress.clock(), timeline);
+    if (context.plan().clients().size() > MANY_CLIENTS) {
+      Transport.useOddPortsToo();
+    }
     new Script(run.scenario(), progress, timeline, WorkerMain::log)
         .play(new Worker(context, job, file.resolveSibling("")));
     // To its supervisor, a worker that ends by itself has crashed.
