@@ -337,6 +337,24 @@ class LevelsTest {
   }
 
   @Test
+  void typingWaitsAtAMemberThatHasGoneBackToBeforeItCame() {
+    ByteString backup = backUp(C);
+    finish(C);
+    OpenConversation alice = start(BOB);
+    assertThat(submit(ALICE, PAD, WISH)).isEqualTo(SAVED);
+    assertThat(submit(ALICE, PAD, new Op.SetParticipant(CAROL, Role.EDITOR))).isEqualTo(SAVED);
+    converge();
+    OpenConversation carol = federation.user(CAROL).open(PAD);
+
+    federation.domain(C).restore(backup, SimulatedDomain.NODES);
+    type(carol, "x");
+    federation.runFor(ofMinutes(1));
+    finish(C);
+
+    federation.await("it arrives", ofMinutes(2), () -> text(alice).equals(">x"));
+  }
+
+  @Test
   void aControlRaisesTheLevelOnlyIfItIsTaken() {
     OpenConversation alice = start(BOB);
     assertThat(submit(BOB, PAD, RESTRICT)).startsWith("forbidden: Only an owner");

@@ -16,7 +16,6 @@ import org.lattice.document.Crowd;
 import org.lattice.document.ErasedMessages;
 import org.lattice.document.Group;
 import org.lattice.document.Leap;
-import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
@@ -205,17 +204,11 @@ final class Admission {
     }
   }
 
-  /**
-   * A restore may have undone the upgrade that the viewer's conversation needs. Until that is
-   * finished again, its host answers as if it had none such.
-   */
   private boolean mayBeWithheld(Viewer viewer) {
     return viewer.asStranger != null
         && viewer.resumes()
         && viewer.open.getVersion() > 0
-        && !copy.hosted()
-        && parts.ledger().cache().restores().any()
-        && DomainLevels.own(parts.ledger().format()) < Levels.NEWEST;
+        && DomainLevels.mayBeWithheld(parts.ledger(), copy);
   }
 
   /** Whether the viewer may know of the copy, which need not hold its invitation yet. */

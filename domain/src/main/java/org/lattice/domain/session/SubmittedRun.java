@@ -355,7 +355,13 @@ final class SubmittedRun {
               .copies()
               .ask(copy, writer.author(), this::awaitsHost, parts.loop().guard(this::pump));
     }
-    return question.isFinal(copy.version());
+    return question.isFinal(copy.version()) && !mayBeWithheld();
+  }
+
+  private boolean mayBeWithheld() {
+    return !wasInvited()
+        && pending.firstEntry().getValue().baseVersion() > 0
+        && DomainLevels.mayBeWithheld(parts.ledger(), copy);
   }
 
   private boolean awaitsHost() {

@@ -27,6 +27,16 @@ public final class DomainLevels {
     return row == null ? UNHEARD : Ints.fromByteArray(row);
   }
 
+  /**
+   * A restore may have undone the upgrade that the conversation needs. Until that is finished
+   * again, its host answers as if it had none such.
+   */
+  public static boolean mayBeWithheld(Ledger ledger, ConversationCopy copy) {
+    return !copy.hosted()
+        && ledger.cache().restores().any()
+        && own(ledger.format()) < Levels.NEWEST;
+  }
+
   /** To be logged, once this domain is past the first level itself. */
   public static Row declared(String peer, int level) {
     return Stored.put(Keys.LEVEL.of(peer), Stored.wrap(Ints.toByteArray(level)));
