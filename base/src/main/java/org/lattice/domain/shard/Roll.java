@@ -15,6 +15,7 @@ import org.lattice.platform.StoreFiles;
 /** What one node has lately heard from each node, itself included. Used on the root's loop. */
 public final class Roll {
   private static final long FRESH_NANOS = 3 * SECOND;
+  private static final double ROBBED_SHARE = 0.2;
 
   private final Loop loop;
   private final Map<Integer, NodeReport> reports = new HashMap<>();
@@ -84,6 +85,12 @@ public final class Roll {
   public boolean isSlow(int node) {
     NodeReport report = reports.get(node);
     return report != null && report.getSlow();
+  }
+
+  /** Whether it is now kept from running for a good part of the time, be it slow or not. */
+  public boolean isRobbed(int node) {
+    NodeReport report = reports.get(node);
+    return report != null && report.getStalled() >= ROBBED_SHARE;
   }
 
   public boolean isStopping(int node) {

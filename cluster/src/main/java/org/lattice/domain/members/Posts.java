@@ -370,7 +370,10 @@ public final class Posts {
       CopyReport report =
           seen == null
               ? null
-              : seen.mergeFrom(owner.use(shard)).setBusy((float) post.loop().liveShare()).build();
+              : seen.mergeFrom(owner.use(shard))
+                  .setBusy((float) post.loop().liveShare())
+                  .setOccupied((float) post.loop().agenda().occupancy())
+                  .build();
       loop.execute(
           () -> {
             silentSeconds = 0;

@@ -3,15 +3,13 @@ package org.lattice.domain.members;
 import static java.util.Comparator.comparingLong;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.schedule.Nanos;
@@ -25,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether this node is <i>slow</i>: kept from running much of the time, while most others
  * are not. A slow node gives away its leaderships, and its report makes the others spare it. Used
- * on the root's loop. See journal/slow-nodes.md.
+ * on the root's loop. See journal/slow-nodes.md and journal/several-robbed-nodes.md.
  */
 public final class Slowness {
   private static final Logger LOG = LoggerFactory.getLogger(Slowness.class);
@@ -36,18 +34,20 @@ public final class Slowness {
   /** Of its cores. The loop of a node that gets this much is late because of its load. */
   private static final double LOADED_SHARE = 0.35;
 
-  /** Of the time that its host leaves it. With less work, staying costs less than leaving. */
-  private static final double SHORT_SHARE = 0.7;
+  // Of the time, by the clock. While its threads have work for less, staying costs less than
+  // leaving. A shard's thread has its work in rounds, and the sockets' threads in small pieces.
+  private static final double FULL_SHARD_SHARE = 0.7;
+  private static final double FULL_SOCKETS_SHARE = 0.85;
 
-  /** A host robs one machine after another, and each verdict moves leaders and clients. */
-  private static final long ABSENCE_MEMORY_NANOS = 300 * SECOND;
+  /** For how long a robbed node's threads must have been full. */
+  private static final long STRAIN_NANOS = 2 * SECOND;
 
-  /** A node that loses this much need not wait until another's rest is over, or forgotten. */
-  private static final double DIRE_SHARE = 0.5;
+  /** The same once another has left. The rest have less room, and shedding clients may do. */
+  private static final long FURTHER_STRAIN_NANOS = 10 * SECOND;
 
   private static final long ABSENCE_REST_NANOS = 120 * SECOND;
 
-  private static final int NODES_PER_ABSENT = 10;
+  private static final int NODES_PER_ABSENT = 4;
 
   /** Another node is better only if it loses this many times less. */
   private static final double MARGIN = 2.5;
@@ -65,12 +65,13 @@ public final class Slowness {
   private final Stalls stalls;
   private final DoubleSupplier absent;
 
-  /** When each other node was last heard to be slow, if that was lately. */
-  private final Map<Integer, Long> slowNanos = new HashMap<>();
-
   private boolean slow;
   private int relapses = -1;
   private long wellFromNanos;
+  private long judgedNanos;
+
+  /** Grows with the time for which it is robbed and has a full thread, and shrinks otherwise. */
+  private long strainNanos;
 
   /** The node. */
   public interface Owner {
@@ -91,6 +92,7 @@ public final class Slowness {
     this.owner = owner;
     this.stalls = new Stalls(loop, this::judge);
     this.wellFromNanos = loop.nanos();
+    this.judgedNanos = loop.nanos();
   }
 
   public void start() {
@@ -105,12 +107,14 @@ public final class Slowness {
 
   private void judge() {
     long now = loop.nanos();
-    others().filter(roll::isSlow).forEach(node -> slowNanos.put(node, now));
-    slowNanos.values().removeIf(nanos -> now - nanos > ABSENCE_MEMORY_NANOS);
+    long passed = Math.min(now - judgedNanos, SECOND);
+    judgedNanos = now;
+    boolean strained = roll.isRobbed(self) && hasFullThread();
+    strainNanos = Math.clamp(strainNanos + (strained ? passed : -passed), 0, FURTHER_STRAIN_NANOS);
     double absence = absenceThatCounts();
     double stalled = isLoaded() ? 0 : stalls.share();
     double share = Math.max(absence, stalled);
-    if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMostBetter(share)) {
+    if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMost(its -> isBetter(its, share))) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
       }
@@ -126,7 +130,7 @@ public final class Slowness {
           Math.round(100 * Math.max(absent.getAsDouble(), stalls.share())));
       owner.reportsChanged();
     }
-    if (slow || absent.getAsDouble() >= SLOW_SHARE) {
+    if (slow || (absent.getAsDouble() >= SLOW_SHARE && strainNanos >= STRAIN_NANOS)) {
       map.get().shards().stream()
           .filter(shard -> roll.seat(self, shard).getLeading())
           .forEach(this::handOverIfBetter);
@@ -141,7 +145,7 @@ public final class Slowness {
     double share = absent.getAsDouble();
     if (slow) {
       owner.handOver(shard.number(), successors(shard));
-    } else if (roll.seat(self, shard).getBusy() >= SHORT_SHARE * (1 - share)) {
+    } else if (roll.seat(self, shard).getOccupied() >= FULL_SHARD_SHARE) {
       owner.handOver(
           shard.number(),
           successors(shard).stream().filter(node -> isBetter(roll.report(node), share)).toList());
@@ -153,40 +157,29 @@ public final class Slowness {
   }
 
   /**
-   * Hosts rob many nodes at once, and the rest could not carry them all. So only the worst few
-   * leave, and only if what is left to them is too little for their work.
+   * Hosts rob many nodes at once, and the rest could not carry them all. So only a few leave, whose
+   * threads stay full, and only while most others have room. If too many have left at the same
+   * moment, the lower numbers stay away.
    */
   private double absenceThatCounts() {
-    double share = absent.getAsDouble();
-    long ahead = others().filter(node -> isAhead(node, share)).count();
-    int most = Math.max(1, map.get().members().size() / NODES_PER_ABSENT);
+    long away = others().filter(node -> roll.isSlow(node) && (!slow || node < self)).count();
     boolean hasCause =
-        fullestShare() >= SHORT_SHARE * (1 - share)
-            && others().filter(roll::isSlow).count() < 2L * most;
-    return ahead < most && (slow || hasCause) ? share : 0;
+        strainNanos >= (away == 0 ? STRAIN_NANOS : FURTHER_STRAIN_NANOS)
+            && areMost(its -> !its.getSlow() && its.getClientsBusy() < FULL_SOCKETS_SHARE);
+    int most = Math.ceilDiv(map.get().members().size(), NODES_PER_ABSENT);
+    return away < most && (slow || hasCause) ? absent.getAsDouble() : 0;
   }
 
-  /** Of all its cores, or of one shard's thread. */
-  private double fullestShare() {
+  private boolean hasFullThread() {
     NodeReport own = roll.report(self);
-    return own == null
-        ? 0
-        : own.getCopiesList().stream().map(CopyReport::getBusy).reduce(own.getBusy(), Math::max);
+    return own != null
+        && (own.getClientsBusy() >= FULL_SOCKETS_SHARE
+            || own.getCopiesList().stream()
+                .anyMatch(copy -> copy.getOccupied() >= FULL_SHARD_SHARE));
   }
 
   private Stream<Integer> others() {
     return map.get().members().stream().map(Member::getNode).filter(node -> node != self);
-  }
-
-  /** Of two that have left at the same moment, the lower number stays away. */
-  private boolean isAhead(int node, double share) {
-    NodeReport its = roll.report(node);
-    if (share >= DIRE_SHARE && its != null && its.getStalled() < SLOW_SHARE) {
-      return false;
-    }
-    return slow
-        ? roll.isSlow(node) && node < self
-        : slowNanos.containsKey(node) || (its != null && its.getStalled() > share);
   }
 
   private boolean isLoaded() {
@@ -194,15 +187,16 @@ public final class Slowness {
     return own != null && own.getBusy() >= LOADED_SHARE;
   }
 
-  /** Than this one, among the nodes that are heard. One of two is enough. */
-  private boolean areMostBetter(double share) {
+  /** Of the other nodes that are heard. */
+  private boolean areMost(Predicate<NodeReport> so) {
     List<NodeReport> others = others().map(roll::report).filter(Objects::nonNull).toList();
-    return 2 * others.stream().filter(its -> isBetter(its, share)).count() > others.size();
+    return 2 * others.stream().filter(so).count() > others.size();
   }
 
   /**
    * Shards prefer a seat that leads few homes, and otherwise different ones. A moving seat's old
-   * holder would be asked to hand it back, and its new one cannot lead yet.
+   * holder would be asked to hand it back, and its new one cannot lead yet. A robbed seat is the
+   * last resort, even if it could take over a moment sooner.
    */
   private List<Integer> successors(ShardMap.Shard shard) {
     Handicap own = Handicap.of(map.get(), roll, shard, self);
@@ -214,8 +208,13 @@ public final class Slowness {
                 node ->
                     shard.move() == null || shard.move().getSeat() != shard.nodes().indexOf(node))
             .toList();
+    boolean hasChoice =
+        well.stream().anyMatch(node -> !roll.isRobbed(node) && roll.seat(node, shard).getReady());
     return (shard.number() % 2 == 0 ? well : well.reversed())
-        .stream().sorted(comparingLong(this::homesLedBy)).toList();
+        .stream()
+            .filter(node -> !hasChoice || !roll.isRobbed(node))
+            .sorted(comparingLong(this::homesLedBy))
+            .toList();
   }
 
   private long homesLedBy(int node) {

@@ -9,10 +9,13 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.proto.ShardProto.CopyReport;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.proto.ShardProto.NodeReport;
@@ -22,6 +25,10 @@ import org.lattice.platform.simulated.Scheduler;
 import org.lattice.platform.simulated.SimulatedProcess;
 
 class SlownessTest implements Slowness.Owner {
+  private static final NodeReport WELL =
+      NodeReport.newBuilder().setBusy(0.5f).setClientsBusy(0.5).build();
+  private static final NodeReport FULL = WELL.toBuilder().setClientsBusy(0.95).build();
+
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess loop = scheduler.newProcess("node");
   private final Set<Integer> successors = new HashSet<>();
@@ -38,94 +45,148 @@ class SlownessTest implements Slowness.Owner {
   @CsvSource({"0.45, 0.1, true", "0.45, 0.3, false", "0.2, 0, false"})
   void aBusyNodeIsSlowIfItsHostTakesMuchMoreThanOthersDo(
       double absent, float others, boolean slow) {
-    NodeReport busy = NodeReport.newBuilder().setBusy(0.5f).setStalled(others).build();
+    NodeReport busy = WELL.toBuilder().setStalled(others).build();
 
-    assertThat(isSlowAmong(busy, absent)).isEqualTo(slow);
+    assertThat(isSlowAmong(List.of(FULL, busy, busy), absent)).isEqualTo(slow);
   }
 
   @ParameterizedTest
-  @CsvSource({"0.05, 0, false", "0.3, 0.3, false", "0.1, 0.5, true"})
-  void aRobbedNodeStaysUnlessItsCoresOrOneThreadRunShort(float cores, float thread, boolean slow) {
-    var report = NodeReport.newBuilder().setBusy(cores);
-    report.addCopiesBuilder().setBusy(thread);
+  @CsvSource({"0.7, 0.5, false", "0.9, 0.5, true", "0.1, 0.8, true"})
+  void aRobbedNodeStaysUnlessOneOfItsThreadsIsFull(double sockets, float shard, boolean slow) {
+    var own = WELL.toBuilder().setClientsBusy(sockets);
+    own.addCopiesBuilder().setOccupied(shard);
 
-    assertThat(isSlowAmong(report.build(), 0.45)).isEqualTo(slow);
+    assertThat(isSlowAmong(List.of(own.build(), WELL, WELL), 0.45)).isEqualTo(slow);
   }
 
-  /** As in a run at full size, where the verdict then moved every 20 to 30 s. */
   @Test
-  void aHostThatRobsEachNodeInTurnMovesTheVerdictOnceInMinutes() {
-    int nodes = 12;
+  void itStaysIfTheOthersAreFullToo() {
+    assertThat(isSlowAmong(FULL, 0.45)).isFalse();
+  }
+
+  @Test
+  void aFullNodeThatIsNotRobbedStays() {
+    assertThat(verdictsOfTwelve(600, (_, _) -> 0.08, (node, _) -> node < 3)).isEmpty();
+  }
+
+  @Test
+  void aHostThatRobsEachNodeInTurnMovesNobodyWhileTheyKeepUp() {
+    assertThat(
+            verdictsOfTwelve(
+                1200, (node, second) -> node == second / 25 % 12 ? 0.45 : 0.08, (_, _) -> false))
+        .isEmpty();
+  }
+
+  @Test
+  void norWhileTheyAreFullOnlyForMoments() {
+    assertThat(
+            verdictsOfTwelve(
+                600, (node, _) -> node < 3 ? 0.45 : 0.08, (_, second) -> second % 3 == 0))
+        .isEmpty();
+  }
+
+  /** As in a run at full size, where only one could be away, and the worst kept its work. */
+  @Test
+  void threeOfTwelveLeaveOnceEachAndAFourthDoesNot() {
+    List<Verdict> verdicts =
+        verdictsOfTwelve(
+            600,
+            (node, second) -> node >= 8 && second >= 20 * (11 - node) ? 0.45 : 0.08,
+            (node, second) -> node >= 8 && second >= 20 * (11 - node));
+
+    assertThat(verdicts).extracting(Verdict::node).containsExactly(11, 10, 9);
+    assertThat(verdicts.get(0).second()).isBetween(2, 4);
+    assertThat(verdicts.get(1).second()).isBetween(30, 32);
+  }
+
+  @Test
+  void aHostThatFillsEachNodeInTurnMovesThemInAThirdOfItsSpellsAtMost() {
+    BiPredicate<Integer, Integer> robbed = (node, second) -> node == second / 25 % 12;
+
+    List<Verdict> verdicts =
+        verdictsOfTwelve(3600, (node, second) -> robbed.test(node, second) ? 0.45 : 0.08, robbed);
+
+    assertThat(verdicts).hasSizeBetween(12, 3600 / 25 / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.4, 0.8, 0.1, true",
+    "0.4, 0.6, 0.1, false",
+    "0.4, 0.8, 0.2, false",
+    "0.2, 0.9, 0, false"
+  })
+  void aRobbedNodeThatMayNotLeaveStillHandsOverAShardThatRunsShort(
+      double absent, float thread, float seats, boolean handsOver) {
+    List<NodeReport> all = new ArrayList<>(Collections.nCopies(9, WELL));
+    all.set(0, leading(thread));
+    all.set(1, WELL.toBuilder().setStalled(0.35f).build());
+    all.set(2, WELL.toBuilder().setStalled(seats).build());
+    all.addAll(Collections.nCopies(3, WELL.toBuilder().setStalled(0.5f).setSlow(true).build()));
+
+    assertThat(isSlowAmong(all, absent)).isFalse();
+    assertThat(successors).isEqualTo(handsOver ? Set.of(2) : Set.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSlowNodeHandsOverToARobbedSeatOnlyIfTheOtherIsNotReady(boolean ready) {
+    List<NodeReport> all = new ArrayList<>(Collections.nCopies(12, WELL));
+    all.set(0, leading(0.9f));
+    all.set(1, seat(true).setStalled(0.35f).build());
+    all.set(2, seat(ready).build());
+
+    assertThat(isSlowAmong(all, 0.5)).isTrue();
+    assertThat(successors.contains(1)).isEqualTo(!ready);
+  }
+
+  private static NodeReport leading(float occupied) {
+    NodeReport.Builder report = seat(true);
+    report.getCopiesBuilder(0).setLeading(true).setOccupied(occupied);
+    return report.build();
+  }
+
+  private static NodeReport.Builder seat(boolean ready) {
+    return WELL.toBuilder()
+        .addCopies(CopyReport.newBuilder().setRole(CopyReport.Role.SEAT).setReady(ready));
+  }
+
+  private record Verdict(int node, int second) {}
+
+  /** Both are asked with a node and a second. A node that has left is never full. */
+  private List<Verdict> verdictsOfTwelve(
+      int seconds,
+      ToDoubleBiFunction<Integer, Integer> absent,
+      BiPredicate<Integer, Integer> full) {
     Roll roll = new Roll(loop);
-    ShardMap map = mapOf(nodes);
-    int[] robbed = {0};
+    ShardMap map = mapOf(12);
+    int[] now = {0};
     List<Slowness> all =
-        IntStream.range(0, nodes)
+        IntStream.range(0, 12)
             .mapToObj(
                 node ->
                     new Slowness(
-                        loop, node, () -> map, roll, () -> node == robbed[0] ? 0.45 : 0.08, this))
+                        loop,
+                        node,
+                        () -> map,
+                        roll,
+                        () -> absent.applyAsDouble(node, now[0]),
+                        this))
             .toList();
     all.forEach(Slowness::start);
-    List<Integer> verdictSeconds = new ArrayList<>();
-
-    for (int second = 0; second < 1200; second++) {
-      robbed[0] = second / 25 % nodes;
-      for (int node = 0; node < nodes; node++) {
-        NodeReport report = all.get(node).describe(NodeReport.newBuilder().setBusy(0.5f)).build();
+    List<Verdict> verdicts = new ArrayList<>();
+    for (; now[0] < seconds; now[0]++) {
+      for (int node = 0; node < all.size(); node++) {
+        NodeReport load = full.test(node, now[0]) && !roll.isSlow(node) ? FULL : WELL;
+        NodeReport report = all.get(node).describe(load.toBuilder()).build();
         if (report.getSlow() && !roll.isSlow(node)) {
-          verdictSeconds.add(second);
+          verdicts.add(new Verdict(node, now[0]));
         }
         roll.heard(node, report);
       }
       scheduler.runFor(ofSeconds(1));
     }
-
-    assertThat(verdictSeconds).hasSizeBetween(2, 4);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0.1, false, true", "0.6, false, false", "0.1, true, false"})
-  void ofTwelveOnlyTheWorstLeavesAndOnlyIfNoneHas(float other, boolean left, boolean slow) {
-    NodeReport well = NodeReport.newBuilder().setBusy(0.5f).build();
-    List<NodeReport> all = new ArrayList<>(Collections.nCopies(11, well));
-    all.add(well.toBuilder().setStalled(other).setSlow(left).build());
-
-    assertThat(isSlowAmong(all, 0.45)).isEqualTo(slow);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0.1, 1, true", "0.4, 1, false", "0.1, 2, false"})
-  void aNodeThatLosesMostOfItsTimeMayJoinOneThatIsOnlyResting(
-      float theirs, int away, boolean slow) {
-    NodeReport well = NodeReport.newBuilder().setBusy(0.5f).build();
-    List<NodeReport> all = new ArrayList<>(Collections.nCopies(12 - away, well));
-    all.addAll(
-        Collections.nCopies(away, well.toBuilder().setStalled(theirs).setSlow(true).build()));
-
-    assertThat(isSlowAmong(all, 0.6)).isEqualTo(slow);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "0.4, 0.5, 0.1, true",
-    "0.4, 0.3, 0.1, false",
-    "0.4, 0.5, 0.2, false",
-    "0.2, 0.9, 0, false"
-  })
-  void aRobbedNodeThatMayNotLeaveStillHandsOverAShardThatRunsShort(
-      double absent, float thread, float seats, boolean handsOver) {
-    NodeReport well = NodeReport.newBuilder().setBusy(0.5f).build();
-    List<NodeReport> all = new ArrayList<>(Collections.nCopies(12, well));
-    NodeReport.Builder own = well.toBuilder();
-    own.addCopiesBuilder().setRole(CopyReport.Role.SEAT).setLeading(true).setBusy(thread);
-    all.set(0, own.build());
-    all.set(1, well.toBuilder().setStalled(0.35f).build());
-    all.set(2, well.toBuilder().setStalled(seats).build());
-    all.set(11, well.toBuilder().setStalled(0.5f).setSlow(true).build());
-
-    assertThat(isSlowAmong(all, absent)).isFalse();
-    assertThat(successors).isEqualTo(handsOver ? Set.of(2) : Set.of());
+    return verdicts;
   }
 
   private boolean isSlowAmong(NodeReport each, double absent) {
@@ -138,8 +199,9 @@ class SlownessTest implements Slowness.Owner {
     Slowness slowness = new Slowness(loop, 0, () -> map, roll, () -> absent, this);
     slowness.start();
 
-    for (int second = 0; second < 10; second++) {
-      for (int node = 0; node < all.size(); node++) {
+    for (int second = 0; second < 15; second++) {
+      roll.heard(0, slowness.describe(all.getFirst().toBuilder()).build());
+      for (int node = 1; node < all.size(); node++) {
         roll.heard(node, all.get(node));
       }
       scheduler.runFor(ofSeconds(1));

@@ -272,13 +272,20 @@ public final class Balance {
   /**
    * A node is as busy as the busiest thread that every client needs. Other threads compete with
    * that for cores, so a fuller machine counts by half.
+   *
+   * <p>Threads in a healthy domain wait for each other everywhere, so only their processor time
+   * counts. By that, a robbed node would seem the idlest. So it goes by the clock, as do those that
+   * carry a slow one's work. See journal/several-robbed-nodes.md.
    */
   private double busiestShare() {
-    double share = neighbours.map().shards().size() == 1 ? loop.liveShare() : 0;
+    Roll roll = neighbours.roll();
+    boolean byTheClock =
+        roll.isRobbed(settings.node()) || nodes.numbers().stream().anyMatch(roll::isSlow);
+    double share = neighbours.map().shards().size() == 1 ? Gateway.busyShare(loop, byTheClock) : 0;
     for (Gateway gateway : gateways) {
-      share = Math.max(share, gateway.busyShare());
+      share = Math.max(share, gateway.busyShare(byTheClock));
     }
-    NodeReport own = neighbours.roll().report(settings.node());
+    NodeReport own = roll.report(settings.node());
     return own == null ? share : Math.max(share, (share + own.getBusy()) / 2);
   }
 

@@ -89,9 +89,14 @@ public final class Gateway {
   }
 
   /** For any thread. It is as old as the last call. */
-  double busyShare() {
-    post(() -> busyShare = loop.liveShare());
+  double busyShare(boolean byTheClock) {
+    post(() -> busyShare = busyShare(loop, byTheClock));
     return busyShare;
+  }
+
+  /** By the clock, the time for which the loop has work but may not run counts too. */
+  static double busyShare(Loop loop, boolean byTheClock) {
+    return byTheClock ? loop.agenda().occupancy() : loop.liveShare();
   }
 
   /** For any thread. */

@@ -1,5 +1,7 @@
 package org.lattice.domain.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,9 @@ final class Spread {
 
   private static final double LEAST_EASING_PER_SECOND = 150;
 
+  /** Even an overloaded node counts as having this much, for when all are. */
+  private static final double LEAST_ROOM = 0.02;
+
   /** An {@code urgent} one takes those who type or watch typing first, and any other the idle. */
   record Move(int node, double perSecond, boolean urgent) {}
 
@@ -88,13 +93,25 @@ final class Spread {
 
   /**
    * For a node that still does a good part of its work. Each move takes from the time that it
-   * lacks, and the first to go, who are the busy ones, relieve it most.
+   * lacks, and the first to go, who are the busy ones, relieve it most. Each taker gets as many as
+   * it has room, since some have just been given this node's leaderships, and others are robbed
+   * too.
    */
   List<Move> easing() {
-    double each = Math.max(LEAST_EASING_PER_SECOND, SLOWLY * own.getClients()) / takers.size();
+    double perSecond = Math.max(LEAST_EASING_PER_SECOND, SLOWLY * own.getClients());
+    double rooms = takers.keySet().stream().mapToDouble(this::room).sum();
     return emptying().stream()
-        .map(move -> new Move(move.node(), Math.min(each, move.perSecond()), true))
+        .map(
+            move ->
+                new Move(
+                    move.node(),
+                    Math.min(perSecond * room(move.node()) / rooms, move.perSecond()),
+                    true))
         .toList();
+  }
+
+  private double room(int taker) {
+    return Math.max(LEAST_ROOM, OVERLOADED - requireNonNull(takers.get(taker)).getBusy());
   }
 
   /** {@code overloaded} is whether this node has been so for longer than a failover takes. */

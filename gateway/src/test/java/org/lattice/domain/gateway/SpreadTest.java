@@ -41,6 +41,18 @@ final class SpreadTest {
   }
 
   @Test
+  void itSparesTheNodesThatAreNearlyFull() {
+    clients = twelve(12_500);
+    var siblings = new TreeMap<Integer, NodeLoad>();
+    IntStream.range(1, 12).forEach(node -> siblings.put(node, load(node, node < 3 ? 0.8 : 0.5)));
+
+    var moves = new Spread(load(0, 1), siblings).easing();
+
+    assertThat(moves)
+        .allMatch(move -> move.node() < 3 ? move.perSecond() < 10 : move.perSecond() > 90);
+  }
+
+  @Test
   void nodesThatAreAllOverloadedKeepTheirClients() {
     clients = twelve(12_500);
 
