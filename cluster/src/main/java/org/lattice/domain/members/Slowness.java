@@ -36,14 +36,14 @@ public final class Slowness {
 
   // Of the time, by the clock. While its threads have work for less, staying costs less than
   // leaving. A shard's thread has its work in rounds, and the sockets' threads in small pieces.
-  private static final double FULL_SHARD_SHARE = 0.7;
+  private static final double FULL_SHARD_SHARE = 0.8;
   private static final double FULL_SOCKETS_SHARE = 0.85;
 
   /** For how long a robbed node's threads must have been full. */
   private static final long STRAIN_NANOS = 2 * SECOND;
 
   /** The same once another has left. The rest have less room, and shedding clients may do. */
-  private static final long FURTHER_STRAIN_NANOS = 10 * SECOND;
+  private static final long FURTHER_STRAIN_NANOS = 6 * SECOND;
 
   private static final long ABSENCE_REST_NANOS = 120 * SECOND;
 

@@ -51,7 +51,7 @@ class SlownessTest implements Slowness.Owner {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.7, 0.5, false", "0.9, 0.5, true", "0.1, 0.8, true"})
+  @CsvSource({"0.7, 0.7, false", "0.9, 0.5, true", "0.1, 0.85, true"})
   void aRobbedNodeStaysUnlessOneOfItsThreadsIsFull(double sockets, float shard, boolean slow) {
     var own = WELL.toBuilder().setClientsBusy(sockets);
     own.addCopiesBuilder().setOccupied(shard);
@@ -96,7 +96,7 @@ class SlownessTest implements Slowness.Owner {
 
     assertThat(verdicts).extracting(Verdict::node).containsExactly(11, 10, 9);
     assertThat(verdicts.get(0).second()).isBetween(2, 4);
-    assertThat(verdicts.get(1).second()).isBetween(30, 32);
+    assertThat(verdicts.get(1).second()).isBetween(26, 28);
   }
 
   @Test
@@ -111,9 +111,9 @@ class SlownessTest implements Slowness.Owner {
 
   @ParameterizedTest
   @CsvSource({
-    "0.4, 0.8, 0.1, true",
-    "0.4, 0.6, 0.1, false",
-    "0.4, 0.8, 0.2, false",
+    "0.4, 0.85, 0.1, true",
+    "0.4, 0.75, 0.1, false",
+    "0.4, 0.85, 0.2, false",
     "0.2, 0.9, 0, false"
   })
   void aRobbedNodeThatMayNotLeaveStillHandsOverAShardThatRunsShort(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.lattice.domain.gateway.Spread.Move;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
@@ -149,11 +150,9 @@ public final class Balance {
       all += report.nodeLoad().getClients();
       most = Math.max(most, report.nodeLoad().getClients());
     }
-    Set<Integer> slow =
-        nodes.numbers().stream()
-            .filter(neighbours.roll()::isSlow)
-            .collect(Collectors.toUnmodifiableSet());
-    gateways.forEach(gateway -> gateway.setSlowNodes(slow));
+    Set<Integer> slow = nodesThat(neighbours.roll()::isSlow);
+    Set<Integer> robbed = nodesThat(neighbours.roll()::isRobbed);
+    gateways.forEach(gateway -> gateway.setPoorNodes(slow, robbed));
     boolean draining = leaving || isDraining(settings.node());
     stayingNanos = draining ? stayingNanos : loop.nanos();
     int size = nodes.numbers().size();
@@ -186,6 +185,10 @@ public final class Balance {
     setSiblingAway(reports.size() == 1);
     callStandbys();
     tick.after(TICK_NANOS);
+  }
+
+  private Set<Integer> nodesThat(Predicate<Integer> are) {
+    return nodes.numbers().stream().filter(are).collect(Collectors.toUnmodifiableSet());
   }
 
   private void follow(NodeList now) {

@@ -231,7 +231,10 @@ final class Finder implements Tunnels.Owner {
 
   /** A copy that would keep this gateway's clients waiting replaces only one that has failed. */
   private boolean mayReplace(Passage present, int seat, Offer offer) {
-    boolean poor = isSlow(seat) || (offer.getCold() && present.sessions() > FEW_SESSIONS);
+    boolean poor =
+        isSlow(seat)
+            || routes.gateway().isRobbed(Mesh.nodeOf(seat))
+            || (offer.getCold() && present.sessions() > FEW_SESSIONS);
     return present.node() != Mesh.nodeOf(seat) && !(poor && present.isSound(loop.nanos()));
   }
 

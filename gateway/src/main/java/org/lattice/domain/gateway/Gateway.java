@@ -29,6 +29,7 @@ public final class Gateway {
   private volatile double busyShare;
   private volatile NodeList nodes;
   private volatile Set<Integer> slowNodes = Set.of();
+  private volatile Set<Integer> robbedNodes = Set.of();
   private long lastNumber;
 
   /** Clients sign in at the shard that the settings name. */
@@ -121,8 +122,13 @@ public final class Gateway {
   }
 
   /** For any thread. */
-  void setSlowNodes(Set<Integer> now) {
-    slowNodes = now;
+  void setPoorNodes(Set<Integer> slow, Set<Integer> robbed) {
+    slowNodes = slow;
+    robbedNodes = robbed;
+  }
+
+  boolean isRobbed(int node) {
+    return robbedNodes.contains(node);
   }
 
   boolean isSlow(int node) {
