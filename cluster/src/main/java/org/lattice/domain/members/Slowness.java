@@ -29,6 +29,10 @@ public final class Slowness {
   private static final Logger LOG = LoggerFactory.getLogger(Slowness.class);
 
   private static final double SLOW_SHARE = 0.3;
+
+  /** Less, since a full thread must confirm it. A full node at half speed measures 0.25 to 0.4. */
+  private static final double ABSENT_SHARE = 0.25;
+
   private static final double WELL_SHARE = 0.1;
 
   /** Of its cores. The loop of a node that gets this much is late because of its load. */
@@ -36,7 +40,7 @@ public final class Slowness {
 
   // Of the time, by the clock. While its threads have work for less, staying costs less than
   // leaving. A shard's thread has its work in rounds, and the sockets' threads in small pieces.
-  private static final double FULL_SHARD_SHARE = 0.8;
+  private static final double FULL_SHARD_SHARE = 0.75;
   private static final double FULL_SOCKETS_SHARE = 0.85;
 
   /** For how long a robbed node's threads must have been full. */
@@ -114,7 +118,8 @@ public final class Slowness {
     double absence = absenceThatCounts();
     double stalled = isLoaded() ? 0 : stalls.share();
     double share = Math.max(absence, stalled);
-    if (share >= (slow ? WELL_SHARE : SLOW_SHARE) && areMost(its -> isBetter(its, share))) {
+    boolean suffers = slow ? share >= WELL_SHARE : stalled >= SLOW_SHARE || absence >= ABSENT_SHARE;
+    if (suffers && areMost(its -> isBetter(its, share))) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
       }
@@ -130,7 +135,7 @@ public final class Slowness {
           Math.round(100 * Math.max(absent.getAsDouble(), stalls.share())));
       owner.reportsChanged();
     }
-    if (slow || (absent.getAsDouble() >= SLOW_SHARE && strainNanos >= STRAIN_NANOS)) {
+    if (slow || (absent.getAsDouble() >= ABSENT_SHARE && strainNanos >= STRAIN_NANOS)) {
       map.get().shards().stream()
           .filter(shard -> roll.seat(self, shard).getLeading())
           .forEach(this::handOverIfBetter);

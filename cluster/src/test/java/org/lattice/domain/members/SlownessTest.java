@@ -42,7 +42,7 @@ class SlownessTest implements Slowness.Owner {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.45, 0.1, true", "0.45, 0.3, false", "0.2, 0, false"})
+  @CsvSource({"0.45, 0.1, true", "0.45, 0.3, false", "0.26, 0.05, true", "0.2, 0, false"})
   void aBusyNodeIsSlowIfItsHostTakesMuchMoreThanOthersDo(
       double absent, float others, boolean slow) {
     NodeReport busy = WELL.toBuilder().setStalled(others).build();
@@ -112,7 +112,7 @@ class SlownessTest implements Slowness.Owner {
   @ParameterizedTest
   @CsvSource({
     "0.4, 0.85, 0.1, true",
-    "0.4, 0.75, 0.1, false",
+    "0.4, 0.7, 0.1, false",
     "0.4, 0.85, 0.2, false",
     "0.2, 0.9, 0, false"
   })
