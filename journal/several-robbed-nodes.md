@@ -15,7 +15,7 @@ In [run H](full-size-third-series.md#giant-h-the-last-build-on-robbed-hosts) thr
 
 ## When leaving pays
 
-The traced local edits of runs E, G and H, by what their typist's node lost in those five seconds. Faults and nodes that had left are omitted.
+The traced local edits of runs E, G and H, by what their typist's node lost in those five seconds. Nodes that had left are omitted, and so are the seconds after a kill or a lost link.
 
 | Stolen | Samples | `saved`: p50, p90 | Over 250 ms |
 |---|---|---|---|
