@@ -43,7 +43,7 @@ The choice of donor, and the decision to give up a log, are shared.
 
 ## Results
 
-[Performance](../docs/performance.md#rebuilding-a-node) has the method. Each figure is one run, in seconds, at round trips of 0 and 30 ms.
+[Performance](figures-of-earlier-releases.md#rebuilding-a-node) has the method. Each figure is one run, in seconds, at round trips of 0 and 30 ms.
 
 | Machine | Store | Rows | Files, one slice at a time | Files, with the window | Plain copy |
 |---|---|---|---|---|---|

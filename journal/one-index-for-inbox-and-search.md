@@ -44,7 +44,7 @@ The last three were timed only together, and at different sizes: 40 people witho
 
 ## Results
 
-[Performance](../docs/performance.md#inbox-and-search) has the method. These are single runs by turns, of 10 s a row, with `-Dnodes=1` and seeds 811 and 812. Both domains, a relay without delay and the clients shared **four cores of a busy machine**.
+[Performance](figures-of-earlier-releases.md#inbox-and-search) has the method. These are single runs by turns, of 10 s a row, with `-Dnodes=1` and seeds 811 and 812. Both domains, a relay without delay and the clients shared **four cores of a busy machine**.
 "Before" is commit 2edeea58, the last without the index, and "now" is cd98188d. Times are the median and the p99, in ms.
 
 | | 5,000, before | 5,000, now | 50,000, before | 50,000, now |

@@ -1,6 +1,6 @@
 # What the fixes of 0.5.0 cost a keystroke
 
-Each scenario ran three times on 7a44f7d6 and on the later commit, in turn, on one otherwise idle machine with 32 cores. The options are those of [the method](../docs/performance.md#method). No run broke a promise.
+Each scenario ran three times on 7a44f7d6 and on the later commit, in turn, on one otherwise idle machine with 32 cores. The options are those of [the method](figures-of-earlier-releases.md#040). No run broke a promise.
 
 | Scenario | Commit | p99, ms | Actions for a second of processor |
 |---|---|---|---|
