@@ -200,9 +200,10 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The first runs of protocol 2](first-runs-of-protocol-2.md) | Most figures: [the-second-full-runs](the-second-full-runs.md), and the later sections of [by-turns-with-5a9cb20](by-turns-with-5a9cb20.md). |
 | [Release 0.1.0 on separate machines](first-release-on-separate-machines.md) | |
 | [Release 0.1.0: every call, and the browser's frames](first-release-calls-and-frames.md) | |
-| [The figures of 0.2.0 and 0.3.0](figures-of-earlier-releases.md) | |
+| [The figures of earlier releases](figures-of-earlier-releases.md) | |
 | [Timed by turns with 0.3.0](by-turns-with-7bc1dc8d.md) | |
 | [Timed by turns with 0.5.0](by-turns-with-eeb3a819.md) | |
+| [The goals of 0.6.0](goals-of-0.6.0.md) | |
 | [The latency goals of 0.4.0: floors, attempts and misses](the-latency-goals.md) | |
 | [Each part, timed alone](parts-timed-alone.md) | |
 | [One conversation on thirty domains](hot-conversation.md) | Stores were not the main cause of the spikes: [stalls-in-step](stalls-in-step.md). The browser now gathers too: [web-typing-after-held-text](web-typing-after-held-text.md). |
