@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The size within which the collector tries to keep the heap. Garbage fills whatever it is given,
- * and a loop waits for each page that it is the first to touch. So the aim is the heap that has
- * been touched, and a thread of its own touches more when the node needs it. See
+ * and a loop waits for each page that it is the first to touch. So the aim is within the heap that
+ * has been touched, and a thread of its own touches more when the node needs it. See
  * journal/heaps-that-grow.md.
  */
 final class HeapAim {
@@ -60,7 +60,27 @@ final class HeapAim {
     return bytes < (collecting > BUSY_SHARE ? MOST_TIMES_KEPT : LEAST_TIMES_KEPT) * keptBytes;
   }
 
-  /** Steers the aim, unless an option has set it. Returns the most that it can become. */
+  /**
+   * A large heap takes seconds to collect, and a burst of work meanwhile passes the aim. So it has
+   * a quarter more that is touched. See journal/what-bounds-a-backfill.md.
+   */
+  private static long withReserve(long aimBytes) {
+    return aimBytes + aimBytes / 4;
+  }
+
+  /** A small last step would gain little. */
+  private static boolean mayGrow(long bytes, long mostBytes) {
+    return bytes + bytes / 2 < mostBytes;
+  }
+
+  /** The most that a heap may use without danger, if its aim can go from the one to the other. */
+  static long safeBytes(long firstBytes, long mostBytes) {
+    return mayGrow(firstBytes, mostBytes)
+        ? withReserve(mostBytes)
+        : Math.max(firstBytes, mostBytes);
+  }
+
+  /** Steers the aim, unless an option has set it. Returns {@link #safeBytes}. */
   static long steer(long mostBytes, LongSupplier loops) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     VMOption given = jvm.getVMOption(OPTION);
@@ -77,7 +97,7 @@ final class HeapAim {
                 new HeapAim(jvm, collector("ZGC Minor Cycles").orElseThrow(), major, mostBytes))
         .ifPresent(
             aim -> Thread.ofPlatform().name("heap").daemon().start(() -> aim.follow(first, loops)));
-    return Math.max(first, mostBytes);
+    return safeBytes(first, mostBytes);
   }
 
   private static void enlargePages(long bytes) {
@@ -97,8 +117,7 @@ final class HeapAim {
 
   private void follow(long firstBytes, LongSupplier loops) {
     long keptBytes = 0;
-    // A small last step would gain little.
-    for (long bytes = firstBytes; bytes + bytes / 2 < mostBytes; ) {
+    for (long bytes = firstBytes; mayGrow(bytes, mostBytes); ) {
       long before = minor.getCollectionTime();
       sleepUninterruptibly(WATCH);
       double collecting = (double) (minor.getCollectionTime() - before) / WATCH.toMillis();
@@ -117,7 +136,7 @@ final class HeapAim {
   /** The aim follows the pages. Returns the new one. */
   private long grow(long fromBytes, long toBytes) {
     try {
-      HeapPages.touch(fromBytes, toBytes, this::aimAt);
+      HeapPages.touch(fromBytes, withReserve(toBytes), bytes -> aimAt(Math.min(bytes, toBytes)));
     } catch (IOException e) {
       LOG.warn("The heap grows untouched, which may delay keystrokes: {}", e.getMessage());
     }

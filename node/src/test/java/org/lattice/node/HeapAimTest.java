@@ -22,6 +22,12 @@ class HeapAimTest {
   }
 
   @Test
+  void onlyAHeapThatGrowsHasAReserveAboveItsAim() {
+    assertThat(HeapAim.safeBytes(1024, 1037)).isEqualTo(1037);
+    assertThat(HeapAim.safeBytes(1024, 4096)).isEqualTo(5120);
+  }
+
+  @Test
   void aCollectorThatOnlyLacksACoreIsNoReasonToGrow() {
     assertThat(HeapAim.isTooSmall(1024, 50, 1)).isFalse();
   }
