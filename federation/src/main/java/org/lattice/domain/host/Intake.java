@@ -60,6 +60,9 @@ final class Intake implements Rounds.Source {
   /** About ten milliseconds of the loop. */
   private static final int ROUND_BACKLOG_DELTAS = 768;
 
+  /** A delta for other domains is also signed and sent, and their keystrokes have less to spare. */
+  private static final int FEDERATED_WEIGHT = 3;
+
   private static final int KEYSTROKE_BYTES = 256;
   private static final int PASTE_BYTES = 4 << 10;
   private static final int ROUND_BYTES = 512 << 10;
@@ -479,9 +482,10 @@ final class Intake implements Rounds.Source {
     // However many are behind, they must gain on what is being typed.
     long needed = 3L * backlogs.size() / 2;
     long taken = 0;
+    long room = ROUND_BACKLOG_DELTAS;
     Set<String> sliced = new HashSet<>();
     for (WriterQueue queue : backlogs) {
-      if (taken >= Math.max(needed, ROUND_BACKLOG_DELTAS) || budget <= 0) {
+      if ((taken >= needed && room <= 0) || budget <= 0) {
         return;
       }
       if ((!queue.federated || links.hasPacedRoom())
@@ -489,6 +493,7 @@ final class Intake implements Rounds.Source {
         long before = queue.proposed;
         budget -= propose(queue, SLICE_DELTAS, budget);
         taken += queue.proposed - before;
+        room -= (queue.proposed - before) * (queue.federated ? FEDERATED_WEIGHT : 1);
       }
     }
   }

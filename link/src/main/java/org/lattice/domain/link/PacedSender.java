@@ -10,6 +10,7 @@ import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.schedule.LiveWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Rank;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
@@ -92,7 +93,7 @@ public final class PacedSender {
     this.shared = new Pacer(FIRST_BYTES_PER_SECOND, loop.nanos());
     this.sharedPace = new SharedPace(shared);
     this.wake = new Alarm(loop, this::schedule);
-    this.urgentWork = new LiveWork(loop, this::urgentStep);
+    this.urgentWork = new LiveWork(loop, Rank.AWAITED, this::urgentStep);
   }
 
   /** Whether work that will make urgent traffic may go ahead without delaying what follows it. */
