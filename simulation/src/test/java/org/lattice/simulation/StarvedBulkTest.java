@@ -49,6 +49,28 @@ final class StarvedBulkTest {
     assertThat(heldVersion(unwatched)).isEqualTo(unwatched.version());
   }
 
+  @Test
+  void anOpenDoesNotWaitForThePartOfItsHistoryThatCameAsBulk() {
+    OpenConversation pad = alice.create("pad", "", List.of(BOB));
+    federation.runFor(ofSeconds(5));
+    federation.linkDown("b.test");
+    federation.runFor(ofSeconds(15));
+    // It has too many versions for a bundle, and too many bytes for the credit of bulk.
+    for (int key = 0; key < 9000; key++) {
+      type(pad, "x".repeat(key % 3 == 0 ? 1000 : 1));
+      federation.runFor(ofMillis(MILLIS_PER_KEY));
+    }
+    starveBulk();
+    federation.heal("b.test");
+    federation.runFor(ofSeconds(20));
+    assertThat(heldVersion(pad)).isLessThan(pad.version());
+
+    OpenConversation read = federation.user(BOB).open(pad.id());
+    federation.runFor(ofSeconds(5));
+
+    assertThat(read.version()).isEqualTo(pad.version());
+  }
+
   private void starveBulk() {
     starved = true;
     BooleanSupplier job = () -> starved;

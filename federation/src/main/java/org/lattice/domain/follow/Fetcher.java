@@ -261,7 +261,7 @@ public final class Fetcher {
     }
   }
 
-  /** Call it once the packets before the answer have been handled. */
+  /** What has not been handled of the history before the answer is asked for again. */
   public void answered(Answer answer) {
     Head head = answer.getHead();
     wants.closed(head.getConversation(), answer.getWant());
@@ -285,6 +285,7 @@ public final class Fetcher {
       }
     }
     long reached = reached(fetch);
+    fetch.listed |= reached < head.getVersion();
     if (reached < head.getVersion() && reached == question.after() && fetch.failures++ > 0) {
       wants.rest(fetch);
     } else if (reached < fetch.target || fetch.check) {
@@ -354,14 +355,19 @@ public final class Fetcher {
 
   /** A hole is usually a packet that another overtook, or that is being sent again. */
   private void watchHole(Fetch fetch, long version) {
-    link.afterEarlierPackets(
+    Runnable ask =
         () -> {
           if (fetch.state != State.DONE
               && fetch.state != State.BUNDLED
               && reached(fetch) < Math.min(version, fetch.target)) {
             wants.ask(fetch);
           }
-        });
+        };
+    if (fetch.urgent) {
+      link.afterEarlierUrgentPackets(ask);
+    } else {
+      link.afterEarlierPackets(ask);
+    }
   }
 
   /** Logs the segments that continue what is already proposed. */

@@ -181,32 +181,54 @@ public final class HostSubscription {
       List<Long> sent = packet.getBundlesSentList();
       link.afterEarlierPackets(() -> sent.forEach(fetcher::bundleSent));
     }
-    if (packet.hasListing() || packet.getAnswersCount() > 0 || packet.getThrough() > 0) {
+    if (packet.getAnswersCount() > 0) {
       List<Answer> answers = packet.getAnswersList();
-      boolean page = packet.hasListing();
-      boolean more = packet.getListing().getMore();
-      long through = packet.getThrough();
-      link.afterEarlierPackets(
+      link.afterEarlierUrgentPackets(
           () -> {
             answers.forEach(this::answered);
-            // The first page is paced, so a position may come before it.
-            listing = page ? more : listing || (!hostHasListed && through > 0);
-            hostHasListed |= page || through > 0;
-            if (through > 0 && !missed) {
-              if (position.isRewoundTo(through)) {
-                doubtAll();
-              }
-              position.heard(through);
-            }
-            if (page || isAllListed()) {
-              latest.compare(this::suspectRollback);
-            }
-            if (isAllListed()) {
-              compared.clear();
-            }
-            allowListing();
+            followListing(false);
           });
     }
+    long through = packet.getThrough();
+    if (packet.hasListing()) {
+      boolean more = packet.getListing().getMore();
+      link.afterEarlierPackets(() -> pageEnded(more, through));
+    } else if (through > 0) {
+      link.afterEarlierPacketsUnlessReplaced(() -> positionCame(through));
+    }
+  }
+
+  private void pageEnded(boolean more, long through) {
+    listing = more;
+    hostHasListed = true;
+    hear(through);
+    followListing(true);
+  }
+
+  private void positionCame(long through) {
+    listing |= !hostHasListed; // The first page is paced, so a position may come before it.
+    hostHasListed = true;
+    hear(through);
+    followListing(false);
+  }
+
+  private void hear(long through) {
+    if (through > 0 && !missed) {
+      if (position.isRewoundTo(through)) {
+        doubtAll();
+      }
+      position.heard(through);
+    }
+  }
+
+  private void followListing(boolean afterPage) {
+    if (afterPage || isAllListed()) {
+      latest.compare(this::suspectRollback);
+    }
+    if (isAllListed()) {
+      compared.clear();
+    }
+    allowListing();
   }
 
   /** Someone on one of this domain's nodes has opened or read a conversation. */

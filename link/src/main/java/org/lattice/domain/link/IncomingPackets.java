@@ -51,6 +51,9 @@ final class IncomingPackets {
   /** The packet waits in the given line, which may be a slower one than its header names. */
   void add(PeerConnection from, Header header, ByteString packet, Traffic line, Times times) {
     add(header, line, packet.size(), spare -> read(from, header, packet, line, times, spare));
+    if (line == Traffic.BULK) {
+      from.queuedAsBulk(header.getNumber());
+    }
   }
 
   private void add(Header header, Traffic line, int bytes, PacketQueue.Unread packet) {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Levels;
+import org.lattice.domain.link.ReceivedPackets.Wait;
 import org.lattice.domain.schedule.Allowance;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.tracing.Tracing;
@@ -341,8 +342,22 @@ public final class Link implements PeerChannel {
 
   @Override
   public void afterEarlierPackets(Runnable task) {
+    whenHandled(Wait.ALL, task);
+  }
+
+  @Override
+  public void afterEarlierUrgentPackets(Runnable task) {
+    whenHandled(Wait.ALL_BUT_BULK, task);
+  }
+
+  /** As {@link #afterEarlierPackets}, for news that may be skipped if a later packet has more. */
+  public void afterEarlierPacketsUnlessReplaced(Runnable task) {
+    whenHandled(Wait.ALL_UNLESS_REPLACED, task);
+  }
+
+  private void whenHandled(Wait wait, Runnable task) {
     if (connection != null) {
-      connection.whenHandled(incoming.handling(), task);
+      connection.whenHandled(incoming.handling(), wait, task);
     }
   }
 

@@ -77,6 +77,14 @@ public interface PeerChannel {
    */
   void afterEarlierPackets(Runnable task);
 
+  /**
+   * As {@link #afterEarlierPackets}, but earlier bulk need only have arrived, since a full node may
+   * leave it for long. If the packet that is being handled is bulk too, the task waits for all.
+   */
+  default void afterEarlierUrgentPackets(Runnable task) {
+    afterEarlierPackets(task);
+  }
+
   /** The task, made to do nothing once the present connection has ended. */
   Runnable whileConnected(Runnable task);
 

@@ -247,9 +247,14 @@ final class PeerConnection {
     losses.repeated(sequence);
   }
 
-  void whenHandled(long number, Runnable task) {
+  void queuedAsBulk(long number) {
+    received.queuedAsBulk(number);
+  }
+
+  void whenHandled(long number, ReceivedPackets.Wait wait, Runnable task) {
     received.whenHandled(
         number,
+        wait,
         () -> {
           if (!closed) {
             task.run();

@@ -1,10 +1,7 @@
 package org.lattice.domain.link;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.TreeMap;
 import org.lattice.protocol.proto.FederationProto.Header;
 import org.lattice.protocol.proto.FederationProto.Traffic;
 
@@ -17,13 +14,18 @@ final class ReceivedPackets {
   private static final int MOST_WAITING_TASKS = 65_536;
 
   private final NumberSet arrived = new NumberSet();
-  private final NumberSet handled = new NumberSet();
+  private final HandledPackets handled = new HandledPackets();
+  private final HandledPackets handledOrBulk = new HandledPackets();
   private final Credit[] credits = new Credit[Credit.KINDS];
 
-  /** By the number up to which packets must have been handled. */
-  private final TreeMap<Long, List<Runnable>> waiting = new TreeMap<>();
+  /** How a task waits for earlier packets. */
+  enum Wait {
+    ALL,
+    ALL_UNLESS_REPLACED,
 
-  private int waitingTasks;
+    /** Bulk need only have arrived, unless the task's own packet is bulk. */
+    ALL_BUT_BULK
+  }
 
   ReceivedPackets(Windows windows, long now) {
     Arrays.setAll(credits, _ -> new Credit(windows, now));
@@ -51,23 +53,27 @@ final class ReceivedPackets {
 
   /** Whether the peer keeps a gap open while it sends ever more that must wait for it. */
   boolean isOverfull() {
-    return waitingTasks > MOST_WAITING_TASKS;
+    return handled.waitingTasks() + handledOrBulk.waitingTasks() > MOST_WAITING_TASKS;
   }
 
-  /** Runs a task once every packet up to a number has been handled. */
-  void whenHandled(long number, Runnable task) {
-    waiting.computeIfAbsent(number, _ -> new ArrayList<>(1)).add(task);
-    waitingTasks++;
+  /** Runs a task once every packet up to the one that is being handled has been. */
+  void whenHandled(long number, Wait wait, Runnable task) {
+    switch (wait) {
+      case ALL -> handled.whenThrough(number, task);
+      case ALL_UNLESS_REPLACED -> handled.whenThroughUnlessReplaced(number, task);
+      case ALL_BUT_BULK ->
+          (handledOrBulk.contains(number) ? handled : handledOrBulk).whenThrough(number, task);
+    }
+  }
+
+  void queuedAsBulk(long number) {
+    handledOrBulk.add(number);
   }
 
   /** Returns whether the peer should be granted more at once. */
   boolean handled(long number, int bytes, Traffic traffic, long now) {
+    handledOrBulk.add(number);
     handled.add(number);
-    while (!waiting.isEmpty() && waiting.firstKey() <= handled.through()) {
-      List<Runnable> tasks = waiting.pollFirstEntry().getValue();
-      waitingTasks -= tasks.size();
-      tasks.forEach(Runnable::run);
-    }
     return credits[traffic.getNumber()].handled(bytes, now);
   }
 

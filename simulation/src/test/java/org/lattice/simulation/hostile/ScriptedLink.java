@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.lattice.protocol.proto.FederationProto.Envelope;
 import org.lattice.protocol.proto.FederationProto.Header;
+import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
  * A scripted domain's end of a link, written from the protocol's page. It heeds no credit and sends
@@ -74,6 +75,10 @@ final class ScriptedLink {
     } else {
       wire.accept(envelope(header().setNumber(++lastNumber)).setPacket(packet));
     }
+  }
+
+  void sendEmptyBulk() {
+    sendHeader(header().setNumber(++lastNumber).setTraffic(Traffic.BULK));
   }
 
   /** Skips a number, as if that packet were lost for ever. */
