@@ -32,6 +32,7 @@ public final class Agenda {
   private final Map<Rank, Line> lines = new EnumMap<>(Rank.class);
   private final List<Line> live;
   private final Line awaited;
+  private final Line owed;
   private final Line background;
   private final Thrift thrift;
   private final Alarm rested;
@@ -50,8 +51,11 @@ public final class Agenda {
   /** The same by the clock. */
   private long deferredBusyNanos;
 
-  /** Made on the loop, whose clock it reads. */
+  private long owedBusyNanos;
+
+  // Made on the loop, whose clock they read.
   private @Nullable Load liveLoad;
+  private @Nullable Load owedLoad;
 
   public Agenda(Loop loop) {
     this.loop = loop;
@@ -60,6 +64,7 @@ public final class Agenda {
     }
     this.live = List.of(line(Rank.URGENT), line(Rank.LOCAL), line(Rank.AUDIENCE));
     this.awaited = line(Rank.AWAITED);
+    this.owed = line(Rank.OWED);
     this.background = line(Rank.BACKGROUND);
     this.thrift = new Thrift(loop, () -> loop.processorNanos() - deferredNanos);
     this.rested = new Alarm(loop, this::wake);
@@ -80,10 +85,25 @@ public final class Agenda {
   }
 
   /**
-   * How much of the time live work has lately kept the loop busy, from 0 to 1. Waiting for a core
-   * counts, so the background gives way when the node's cores are short.
+   * How much of the time has lately gone to what typing causes, from 0 to 1: live work, and as much
+   * owed work as does not give way to it.
    */
   public double occupancy() {
+    return liveOccupancy() + Math.min(owedShare(), Rank.OWED.leastShare);
+  }
+
+  private double owedShare() {
+    if (owedLoad == null) {
+      owedLoad = new Load(loop, () -> owedBusyNanos);
+    }
+    return owedLoad.share();
+  }
+
+  /**
+   * How much of the time live work has lately kept the loop busy. Waiting for a core counts, so the
+   * rest gives way when the node's cores are short.
+   */
+  private double liveOccupancy() {
     if (liveLoad == null) {
       liveLoad = new Load(loop, () -> loop.busyNanos() - deferredBusyNanos);
     }
@@ -115,11 +135,14 @@ public final class Agenda {
 
   /** After the turn's writes, so that none waits for it, and their time earns no longer slice. */
   private void serveTheRest() {
-    if (awaited.isDue() || background.isDue()) {
+    if (awaited.isDue() || owed.isDue() || background.isDue()) {
       long start = loop.nanos();
       long since = loop.processorNanos();
       awaited.serveAndRest(FULL_SHARE - thrift.liveShare());
-      background.serveAndRest(awaited.steps.isEmpty() ? FULL_SHARE - occupancy() : 0);
+      double idle = awaited.steps.isEmpty() ? FULL_SHARE - liveOccupancy() : 0;
+      double forChores = background.steps.isEmpty() ? 0 : Rank.BACKGROUND.leastShare;
+      owedBusyNanos += owed.serveAndRest(idle - forChores);
+      background.serveAndRest(idle - owedShare());
       deferredBusyNanos += loop.nanos() - start;
       deferredNanos += loop.processorNanos() - since;
     }
@@ -167,8 +190,8 @@ public final class Agenda {
         return 0;
       }
       long start = loop.nanos();
-      long owed = (long) (waitedNanos * rank.leastShare / (1 - rank.leastShare));
-      long slice = Math.clamp(owed, SLICE_NANOS, LONGEST_SLICE_NANOS);
+      long earned = (long) (waitedNanos * rank.leastShare / (1 - rank.leastShare));
+      long slice = Math.clamp(earned, SLICE_NANOS, LONGEST_SLICE_NANOS);
       long took = 0;
       boolean more = false;
       for (long least = 0; Math.max(least, took) < slice && !steps.isEmpty(); ) {
@@ -185,9 +208,10 @@ public final class Agenda {
       return took;
     }
 
-    void serveAndRest(double idleShare) {
+    /** Returns the time taken. */
+    long serveAndRest(double idleShare) {
       if (!isDue()) {
-        return;
+        return 0;
       }
       double share = Math.max(rank.leastShare, idleShare);
       // A short job after a lull needs no rest, and so sets no timer for the next.
@@ -198,6 +222,7 @@ public final class Agenda {
       long rest = (long) (work * (1 - share) / share) - saved;
       restedNanos = loop.nanos();
       restNanos = steps.isEmpty() ? rest : Math.max(LEAST_REST_NANOS, rest);
+      return work;
     }
 
     private static boolean run(BooleanSupplier step) {

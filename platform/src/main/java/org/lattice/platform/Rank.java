@@ -17,7 +17,13 @@ public enum Rank {
   /** Long work that somebody waits for: reconnects, opens, calls and searches. */
   AWAITED(1 / 3.0),
 
-  /** All that nobody waits for, such as backfill and audits. */
+  /**
+   * History that nobody watches, to and from other domains. It comes as fast as people type, so it
+   * must not share its time with chores. See journal/history-that-stays-behind.md.
+   */
+  OWED(0.2),
+
+  /** All else that nobody waits for, such as audits. */
   BACKGROUND(0.1);
 
   /** What it gets of a loop that other work would fill, so that nothing starves. */

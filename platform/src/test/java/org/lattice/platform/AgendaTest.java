@@ -63,6 +63,20 @@ final class AgendaTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 0.65", "4, 0.25", "6, 0.2"})
+  void owedWorkKeepsItsShareHoweverManyChoresThereAre(int liveTenths, double expected) {
+    loop.every(ofMillis(2), () -> loop.spend(STEP.multipliedBy(liveTenths)));
+    for (int owner = 0; owner < 11; owner++) {
+      keepWorking(Rank.BACKGROUND, new AtomicLong());
+    }
+    AtomicLong steps = new AtomicLong();
+    keepWorking(Rank.OWED, steps);
+
+    assertThat(shareOf(steps)).isCloseTo(expected, within(0.04));
+    assertThat(loop.agenda().occupancy()).isCloseTo(liveTenths / 10.0 + 0.2, within(0.04));
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aLoopWithFewAndLongTurnsStarvesNoRank(Rank rank) {
     loop.every(ofMillis(1), () -> loop.spend(ofMillis(20)));

@@ -71,11 +71,28 @@ final class StarvedBulkTest {
     assertThat(read.version()).isEqualTo(pad.version());
   }
 
+  @Test
+  void historyThatNobodyWatchesDoesNotWaitForEitherLeadersChores() {
+    OpenConversation unwatched = alice.create("unwatched", "", List.of(BOB));
+    federation.runFor(ofSeconds(5));
+    fill("a.test", Rank.BACKGROUND, OTHER_JOBS / 10);
+    fill("b.test", Rank.BACKGROUND, OTHER_JOBS / 10);
+
+    type(unwatched, "x");
+    federation.runFor(ofSeconds(4));
+
+    assertThat(heldVersion(unwatched)).isEqualTo(2);
+  }
+
   private void starveBulk() {
+    fill("b.test", Rank.OWED, OTHER_JOBS);
+  }
+
+  private void fill(String domain, Rank rank, int jobs) {
     starved = true;
     BooleanSupplier job = () -> starved;
-    for (int i = 0; i < OTHER_JOBS; i++) {
-      federation.domain("b.test").leader().process().work(Rank.BACKGROUND, job);
+    for (int i = 0; i < jobs; i++) {
+      federation.domain(domain).leader().process().work(rank, job);
     }
   }
 

@@ -43,6 +43,11 @@ public final class BackgroundWork {
     return new BackgroundWork(loop, Rank.AWAITED);
   }
 
+  /** For history that another domain, or this one, lacks. */
+  public static BackgroundWork owed(Loop loop) {
+    return new BackgroundWork(loop, Rank.OWED);
+  }
+
   /** For work that a keystroke waits for. It takes all the time that other keystrokes leave. */
   public static BackgroundWork prompt(Loop loop) {
     return new BackgroundWork(loop, Rank.AUDIENCE);

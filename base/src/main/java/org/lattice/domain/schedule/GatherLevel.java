@@ -51,7 +51,7 @@ final class GatherLevel {
   }
 
   /**
-   * @param share how busy live work keeps the loop
+   * @param share how busy the loop is with what typing causes
    */
   void sample(long queueNanos, double share, long now) {
     long passed = Math.min(now - sampledNanos, Math.max(LONGEST_SAMPLE_NANOS, lastGapNanos));

@@ -194,6 +194,14 @@ final class Statuses {
         parts.loop().nanos() + ROUND_GAP_NANOS * (1 + catchingUp.size() / VIEWS_PER_ROUND);
   }
 
+  /** Good news of a view that had no bad news changes nothing. */
+  private boolean mayHaveChanged(View view) {
+    String id = view.copy().id();
+    return targets.of(id) > 0
+        || targets.isUnconfirmed(id)
+        || catchingUp.containsEntry(view.copy().host(), view);
+  }
+
   private boolean ask() {
     if (unasked.isEmpty()) {
       inRound = false;
@@ -207,7 +215,7 @@ final class Statuses {
         some.stream().map(view -> view.copy().id()).toList(),
         () -> question == questions,
         () -> {
-          show(some);
+          show(Iterables.filter(some, this::mayHaveChanged));
           next.after(0);
         });
     return false;

@@ -83,13 +83,12 @@ public final class HomeLink implements PeerChannels {
   public HomeLink(
       LeaderTerm term,
       Timekeeper time,
-      BackgroundWork background,
       Neighbours neighbours,
       Publisher.Term publishing,
       User user) {
     this.term = term;
     this.time = time;
-    this.background = background;
+    this.background = BackgroundWork.owed(term.loop());
     this.neighbours = neighbours;
     this.publishing = publishing;
     this.user = user;

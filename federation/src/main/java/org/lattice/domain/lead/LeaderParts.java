@@ -32,7 +32,7 @@ record LeaderParts(
     Arrivals arrivals,
     Consumer<Note.Builder> nodes) {
   HomeLink homeLink(Neighbours neighbours, HomeLink.User user) {
-    return new HomeLink(term, time, background, neighbours, publishing, user);
+    return new HomeLink(term, time, neighbours, publishing, user);
   }
 
   /** In place of the leader before. */

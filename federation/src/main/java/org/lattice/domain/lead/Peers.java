@@ -37,7 +37,6 @@ import org.lattice.domain.link.Link;
 import org.lattice.domain.link.Links;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.recovery.Recovery;
-import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.tracing.Tracing;
@@ -97,7 +96,6 @@ final class Peers implements Outside, Links.Handler {
 
   Peers(LeaderParts parts, Environment environment, List<Worker> spareCores) {
     Keyring keyring = environment.keyring();
-    BackgroundWork background = parts.background();
     this.term = parts.term();
     this.signerGate = parts.signerGate();
     this.signing = parts.signing();
@@ -112,7 +110,6 @@ final class Peers implements Outside, Links.Handler {
             term.loop(),
             environment.relays(),
             keyring,
-            background,
             spareCores,
             term.buffer("credit", Links.LENT_BYTES),
             this);

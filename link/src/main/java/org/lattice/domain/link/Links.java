@@ -121,7 +121,6 @@ public final class Links implements PeerChannels {
       Loop loop,
       List<RelayPort> relays,
       Keyring keyring,
-      BackgroundWork background,
       List<Worker> spareCores,
       Commons.Stake credit,
       Handler handler) {
@@ -136,8 +135,8 @@ public final class Links implements PeerChannels {
     this.meters = LinkMeters.of(loop.meters());
     this.lateness = new LoopLateness(loop);
     this.slowTransit = new SlowTransit(loop.nanos());
-    this.paced = new PacedSender(loop, background);
-    this.inbound = new PacketQueue(loop, background, spareCores, handler);
+    this.paced = new PacedSender(loop, BackgroundWork.owed(loop));
+    this.inbound = new PacketQueue(loop, BackgroundWork.owed(loop), spareCores, handler);
     this.flusher = new Batcher(loop, 0, this::flush);
     this.logLines = new Allowance(1, 50, loop.nanos());
   }

@@ -21,7 +21,7 @@ class HoleBehindBulkTest extends HostileStory {
     OpenConversation bob = user(BOB, B, true).open(pad.id());
     pause(5);
     for (int i = 0; i < OTHER_JOBS; i++) {
-      federation.domain(B).leader().process().work(Rank.BACKGROUND, () -> starved);
+      federation.domain(B).leader().process().work(Rank.OWED, () -> starved);
     }
     evil.link(B).sendEmptyBulk();
 
