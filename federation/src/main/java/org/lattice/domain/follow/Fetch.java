@@ -39,7 +39,10 @@ final class Fetch {
   /** The log records that the conversation lacks history, so the fetch holds up no position. */
   boolean noted;
 
-  /** The host listed it, or answered with more than came, so what it lacks is old and not merely on its way. */
+  /**
+   * The host listed it, or answered with more than came, so what it lacks is old and not merely on
+   * its way.
+   */
   boolean listed;
 
   /** Someone is waiting: it is open, or being typed in. */

@@ -33,11 +33,16 @@ public final class PacketQueue {
   private static final long MOST_SENDER_BYTES = 8 * Windows.LARGEST_BYTES;
   private static final long ASSURED_BYTES = 256 << 10;
 
+  /** A peer's turn grows by its usual size for each such wait of its oldest live packet. */
+  private static final long AGEING_NANOS = 250 * MILLI;
+
+  private static final int LONGEST_TURN = 16;
+
   private final Loop loop;
   private final BackgroundWork background;
   private final Log log;
   private final Preparation preparation;
-  private final FairQueue<Waiting> live = Preparation.byBytes();
+  private final FairQueue<Waiting> live = new FairQueue<>(Preparation.TURN_BYTES, this::liveWeight);
   private final FairQueue<Waiting> urgent = Preparation.byBytes();
   private final FairQueue<Waiting> bulk = Preparation.byBytes();
   private final Alarm retry;
@@ -149,6 +154,12 @@ public final class PacketQueue {
       waiting.prepared();
     }
     return true;
+  }
+
+  /** With equal turns, a crowd's host would bear all of an overload, and the others none. */
+  private int liveWeight(Waiting packet) {
+    long turn = 1 + (loop.nanos() - packet.sinceNanos) / AGEING_NANOS;
+    return (int) (packet.bytes / Math.min(turn, LONGEST_TURN));
   }
 
   private void schedule() {

@@ -14,7 +14,7 @@ import org.lattice.platform.Worker;
  */
 final class Preparation {
   private static final int PACED_BATCH_BYTES = 32 << 10;
-  private static final int TURN_BYTES = 4 << 10;
+  static final int TURN_BYTES = 4 << 10;
 
   private final List<Line> lines = new ArrayList<>();
   private int dealt;

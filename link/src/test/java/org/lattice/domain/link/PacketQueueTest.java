@@ -1,6 +1,7 @@
 package org.lattice.domain.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +18,9 @@ final class PacketQueueTest {
 
   private final Scheduler scheduler = new Scheduler(1);
   private final Loop loop = scheduler.newProcess("node");
+  private long roomNanos = loop.nanos();
   private final PacketQueue queue =
-      new PacketQueue(loop, new BackgroundWork(loop), List.of(), _ -> true);
+      new PacketQueue(loop, new BackgroundWork(loop), List.of(), _ -> loop.nanos() >= roomNanos);
   private int handled;
 
   @Test
@@ -52,6 +54,26 @@ final class PacketQueueTest {
   @Test
   void aSmallPacketPassesOtherPeersLargeOnes() {
     assertThat(placeOfSmallPacket(Traffic.LIVE, 40_000)).isZero();
+  }
+
+  @Test
+  void aBusyPeerDoesNotBearAllOfAnOverload() {
+    for (int peer = 0; peer < 200; peer++) {
+      keepOneWaiting(queue.newSender());
+    }
+    arrive(queue.newSender(), 50);
+
+    // Each quiet packet waits for 0.4 s, and equal turns would take fifty times that.
+    assertThat(scheduler.runUntil(() -> handled == 50, Duration.ofSeconds(5))).isTrue();
+  }
+
+  private void keepOneWaiting(PacketQueue.Sender sender) {
+    Runnable slowly =
+        () -> {
+          roomNanos = loop.nanos() + 2 * MILLI;
+          keepOneWaiting(sender);
+        };
+    var _ = queue.add(sender, Traffic.LIVE, 300, _ -> slowly);
   }
 
   @Test
