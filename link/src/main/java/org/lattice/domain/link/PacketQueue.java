@@ -9,6 +9,7 @@ import org.lattice.domain.schedule.LiveWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.FairQueue;
 import org.lattice.platform.Loop;
+import org.lattice.platform.Rank;
 import org.lattice.platform.Worker;
 import org.lattice.platform.meter.QueueMeter;
 import org.lattice.platform.meter.Stage;
@@ -17,14 +18,11 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
 
 /**
  * Packets that have arrived, until the loop and the log have room for them. Peers take turns, by
- * bytes. Live packets go first, then urgent ones, a few milliseconds at a time, so that the log
- * keeps committing. Bulk ones get a share of the loop that those cannot take. Credit bounds the
- * queue, so an honest peer's packets are never dropped.
+ * bytes. Live packets go first. Urgent ones, and then bulk ones, get what those leave, and a share
+ * of the loop that those cannot take. Credit bounds the queue, so an honest peer's packets are
+ * never dropped.
  */
 public final class PacketQueue {
-  /** However much is live, urgent packets get a byte for each so many of those. */
-  private static final int LIVE_BYTES_PER_URGENT_BYTE = 2;
-
   private static final int PACKET_OVERHEAD_BYTES = 100;
 
   /** Well above what all grants can add up to. */
@@ -47,11 +45,11 @@ public final class PacketQueue {
   private final FairQueue<Waiting> bulk = Preparation.byBytes();
   private final Alarm retry;
   private final LiveWork liveWork;
+  private final LiveWork urgentWork;
   private final Stage liveWaits;
   private final Stage urgentWaits;
   private final QueueMeter meter;
   private long bytes;
-  private long urgentEarnedBytes;
   private boolean workAdded;
 
   /** Where handled packets end up. */
@@ -123,7 +121,8 @@ public final class PacketQueue {
     this.liveWaits = loop.meters().stage("wait_in_packet_queue");
     this.urgentWaits = loop.meters().stage("wait_in_urgent_queue");
     this.meter = loop.meters().queue("packet_bytes");
-    this.liveWork = new LiveWork(loop, this::liveStep);
+    this.liveWork = new LiveWork(loop, () -> step(live));
+    this.urgentWork = new LiveWork(loop, Rank.AWAITED, () -> step(urgent));
     this.retry = new Alarm(loop, this::schedule);
   }
 
@@ -163,8 +162,11 @@ public final class PacketQueue {
   }
 
   private void schedule() {
-    if (!(live.isEmpty() && urgent.isEmpty()) && hasRoom(false)) {
+    if (!live.isEmpty() && hasRoom(false)) {
       liveWork.request();
+    }
+    if (!urgent.isEmpty() && hasRoom(false)) {
+      urgentWork.request();
     }
     if (!workAdded && !bulk.isEmpty() && hasRoom(true)) {
       workAdded = true;
@@ -180,18 +182,11 @@ public final class PacketQueue {
     return room;
   }
 
-  private boolean liveStep() {
-    if ((live.isEmpty() && urgent.isEmpty()) || !hasRoom(false)) {
+  private boolean step(FairQueue<Waiting> turns) {
+    if (turns.isEmpty() || !hasRoom(false)) {
       return false;
     }
-    if (live.isEmpty() || urgent.isEmpty()) {
-      urgentEarnedBytes = 0;
-      take(live.isEmpty() ? urgent : live);
-    } else if (urgentEarnedBytes > 0) {
-      urgentEarnedBytes -= take(urgent);
-    } else {
-      urgentEarnedBytes += take(live) / LIVE_BYTES_PER_URGENT_BYTE;
-    }
+    take(turns);
     return true;
   }
 
@@ -203,8 +198,7 @@ public final class PacketQueue {
     return workAdded;
   }
 
-  /** Returns the bytes taken. */
-  private int take(FairQueue<Waiting> turns) {
+  private void take(FairQueue<Waiting> turns) {
     Waiting next = turns.take();
     next.sender.bytes -= next.bytes;
     bytes -= next.bytes;
@@ -213,6 +207,5 @@ public final class PacketQueue {
     }
     meter.holds(bytes);
     (next.rest != null ? next.rest : next.packet.read(false)).run();
-    return next.bytes;
   }
 }
