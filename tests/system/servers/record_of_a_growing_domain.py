@@ -18,8 +18,7 @@ from checker.churn.recorder import record_churn, record_typing
 from clerks import Clerks
 from records import (SEED, Record, add_node, await_all, metric, port_of_added, record_crowd,
                      restart, roll_back, snapshot)
-from rig import Node, Rig, each, main, need, until, within
-from upgrades import OLD
+from rig import LAST_RELEASE, Node, Rig, each, main, need, release, until, within
 
 CROWD = 1200
 
@@ -28,7 +27,7 @@ class Story:
     def __init__(self, rig: Rig) -> None:
         self.rig, self.random = rig, Random(SEED)
         self.alpha = rig.domain("alpha.test", 3)
-        rig.domain("beta.test", 1, OLD)
+        rig.domain("beta.test", 1, release(LAST_RELEASE))
         rig.domain("gamma.test", 1)
         shards.allow_splits(self.alpha)
         rig.federate()

@@ -19,9 +19,8 @@ from checker.churn.recorder import record_typing
 from checker.wire import Json
 from clerks import Clerks
 from records import SEED, Record, metric, restart
-from rig import Domain, Rig, main, need, within
+from rig import LAST_RELEASE, Domain, Rig, main, need, release, within
 from sockets import Socket, Writer
-from upgrades import OLD
 
 FLOODERS, IN_FLIGHT = 32, 8
 LENGTH = 800  # Each delta formats this much, so that it costs a node more than its writer.
@@ -88,7 +87,7 @@ def flood(alpha: Domain, enough: Event) -> None:
 
 def story(rig: Rig) -> str | None:
     alpha = rig.domain("alpha.test", 3)
-    rig.domain("beta.test", 1, OLD)
+    rig.domain("beta.test", 1, release(LAST_RELEASE))
     rig.domain("gamma.test", 1)
     links.federate(rig)
     record, enough = Record(rig), multiprocessing.Event()

@@ -17,8 +17,7 @@ import shards
 from checker.churn.recorder import record_churn, record_typing
 from clerks import Clerks, File
 from records import SEED, Record, await_all
-from rig import Domain, Rig, main, need, within
-from upgrades import OLD
+from rig import LAST_RELEASE, Domain, Rig, main, need, release, within
 
 FILES, FILE_BYTES = 36, 32 << 20
 # Only the optimising compiler hashes a gigabyte quickly.
@@ -52,7 +51,7 @@ def steps(alpha: Domain, clerks: Clerks) -> Iterator[str]:
 
 def story(rig: Rig) -> str | None:
     alpha = rig.domain("alpha.test", 3)
-    rig.domain("beta.test", 1, OLD)
+    rig.domain("beta.test", 1, release(LAST_RELEASE))
     rig.domain("gamma.test", 1)
     for node in alpha.nodes:
         node.config.write_text("largest_shard_mib = 1024\n" + node.config.read_text())

@@ -27,8 +27,7 @@ from checker.churn.timeline import Timeline
 from checker.churn.typist import Typist
 from clerks import Clerks
 from records import SEED, Record, await_all, roll_back, snapshot
-from rig import Node, Rig, each, main, until, within
-from upgrades import OLD
+from rig import LAST_RELEASE, Node, Rig, each, main, release, until, within
 
 
 async def record_peers(domains: list[Reached], folder: Path, timeline: Timeline, seed: int) -> None:
@@ -51,7 +50,8 @@ class Story:
     def __init__(self, rig: Rig) -> None:
         self.rig, self.random = rig, Random(SEED)
         self.alpha = alpha = rig.domain("alpha.test", 3)
-        self.beta, self.gamma = rig.domain("beta.test", 1, OLD), rig.domain("gamma.test", 1)
+        self.beta = rig.domain("beta.test", 1, release(LAST_RELEASE))
+        self.gamma = rig.domain("gamma.test", 1)
         links.federate(rig)
         links.impair(rig, [20] * 3, loss=0.02)
         alpha.nodes[0].cli("split", "--hosted", 2, "--followed", 2, "--yes")
