@@ -27,6 +27,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.session.Viewer.State;
+import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ClientProto;
 import org.lattice.protocol.proto.ClientProto.Closed;
@@ -42,6 +43,7 @@ import org.lattice.protocol.proto.ClientProto.Snapshot;
 final class Admission {
 
   private static final int FIRST_FORMAT = 6;
+  private static final long MOST_JOINED_BYTES = 32 << 10;
   private static final long READER_PAUSE_NANOS = 20 * MILLI;
   private static final long SNAPSHOT_PAUSE_NANOS = 200 * MILLI;
 
@@ -330,7 +332,7 @@ final class Admission {
     viewer.showDocument(Messages.encode(leap.build(), document.content()), document);
   }
 
-  /** Sends one more segment of what the viewer missed, as fast as it reads. */
+  /** Sends one more update of what the viewer missed, as fast as it reads. */
   private boolean resume(Viewer viewer) {
     if (viewer.state != State.RESUMING) {
       return false;
@@ -341,9 +343,7 @@ final class Admission {
       parts.loop().schedule(READER_PAUSE_NANOS, () -> parts.inSteps(() -> resume(viewer)));
       return false;
     }
-    List<Version> next =
-        parts.ledger().histories().after(copy, viewer.position).versionsAfter(viewer.position);
-    next = next.subList(0, (int) Math.min(next.size(), view.shown() - viewer.position));
+    List<Version> next = missedAfter(viewer.position);
     int removal =
         access.admits(copy, document, viewer.session.address()) && hasStayed(viewer)
             ? -1
@@ -359,6 +359,29 @@ final class Admission {
     }
     view.showStatus(viewer);
     return viewer.state == State.RESUMING;
+  }
+
+  /**
+   * A busy conversation has a segment for each round. Sent one by one, they cost a crowd of viewers
+   * more than a full node has, and none would catch up. See journal/loads-at-their-limits.md.
+   */
+  private List<Version> missedAfter(long position) {
+    List<Version> missed = new ArrayList<>();
+    long bytes = 0;
+    for (long at = position; at < view.shown(); at = position + missed.size()) {
+      Segment segment = parts.ledger().histories().after(copy, at);
+      bytes += segment.entryBytes();
+      boolean standsAlone = segment.isBlank() || at < copy.hiddenBefore();
+      if (!missed.isEmpty() && (standsAlone || bytes > MOST_JOINED_BYTES)) {
+        break;
+      }
+      List<Version> next = segment.versionsAfter(at);
+      missed.addAll(next.subList(0, (int) Math.min(next.size(), view.shown() - at)));
+      if (standsAlone || missed.getLast().endsSegment() || missed.size() >= View.PROMPT_VERSIONS) {
+        break;
+      }
+    }
+    return missed;
   }
 
   /** As they will be once this node has made them blank. */
