@@ -142,6 +142,34 @@ final class LeapTest extends Story {
   }
 
   @Test
+  void whatManyRoundsAddedComesInOneUpdateThatEndsAtARemoval() {
+    OpenConversation alice = startPad(BOB, "eve@b.test");
+    federation.enrol(BOB);
+    converge();
+    long left = alice.version();
+    var open = Open.newBuilder().setConversation(PAD).setVersion(left).setHash(alice.hash());
+    for (int i = 1; i <= 20; i++) {
+      if (i == 12) {
+        alice.edit(edit -> edit.removeParticipant("eve@b.test"));
+      } else {
+        type(alice, "x");
+      }
+      awaitSaved(alice);
+    }
+    converge();
+
+    RawClient bob = new RawClient(federation, BOB);
+    bob.request(ClientMessage.newBuilder().setOpen(open));
+    converge();
+
+    assertThat(bob.received(ServerMessage::hasUpdate))
+        .extracting(message -> message.getUpdate().getVersion() - left)
+        .containsExactly(12L, 20L);
+    assertThat(bob.received(ServerMessage::hasUpdate).getLast().getUpdate().getHash())
+        .isEqualTo(alice.hash());
+  }
+
+  @Test
   void someoneRemovedMeanwhileIsShownNothing() {
     OpenConversation alice = startPad(BOB, "eve@b.test");
     User bob = watched(BOB);
