@@ -1,8 +1,11 @@
 package org.lattice.domain.members;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
+import static java.util.Comparator.naturalOrder;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleSupplier;
@@ -43,6 +46,9 @@ public final class Slowness {
   private static final double FULL_SHARD_SHARE = 0.75;
   private static final double FULL_SOCKETS_SHARE = 0.85;
 
+  /** A thread that has work for this much of the time has a queue that grows. */
+  private static final double SWAMPED_SHARE = 0.95;
+
   /** For how long a robbed node's threads must have been full. */
   private static final long STRAIN_NANOS = 2 * SECOND;
 
@@ -70,6 +76,7 @@ public final class Slowness {
   private final DoubleSupplier absent;
 
   private boolean slow;
+  private boolean leftForAbsence;
   private int relapses = -1;
   private long wellFromNanos;
   private long judgedNanos;
@@ -113,7 +120,7 @@ public final class Slowness {
     long now = loop.nanos();
     long passed = Math.min(now - judgedNanos, SECOND);
     judgedNanos = now;
-    boolean strained = roll.isRobbed(self) && hasFullThread();
+    boolean strained = roll.isRobbed(self) && hasThreadAt(FULL_SOCKETS_SHARE, FULL_SHARD_SHARE);
     strainNanos = Math.clamp(strainNanos + (strained ? passed : -passed), 0, FURTHER_STRAIN_NANOS);
     double absence = absenceThatCounts();
     double stalled = isLoaded() ? 0 : stalls.share();
@@ -122,10 +129,14 @@ public final class Slowness {
     if (suffers && areMost(its -> isBetter(its, share))) {
       if (!slow) {
         relapses = now - wellFromNanos > LONGEST_REST_NANOS ? 0 : relapses + 1;
+        leftForAbsence = stalled < SLOW_SHARE;
       }
       long first = !slow && stalled < SLOW_SHARE ? ABSENCE_REST_NANOS : FIRST_REST_NANOS;
       long until = now + Nanos.backoff(first, relapses, LONGEST_REST_NANOS);
       wellFromNanos = until - wellFromNanos > 0 ? until : wellFromNanos;
+    }
+    if (slow && leftForAbsence && mustMakeWay()) {
+      wellFromNanos = now;
     }
     if (slow != (wellFromNanos - now > 0)) {
       slow = !slow;
@@ -163,24 +174,48 @@ public final class Slowness {
 
   /**
    * Hosts rob many nodes at once, and the rest could not carry them all. So only a few leave, whose
-   * threads stay full, and only while most others have room. If too many have left at the same
-   * moment, the lower numbers stay away.
+   * threads stay full, and only while most others have room. One that is swamped may take the place
+   * of a node that is only resting.
    */
   private double absenceThatCounts() {
-    long away = others().filter(node -> roll.isSlow(node) && (!slow || node < self)).count();
+    List<Integer> away = othersAway();
+    boolean hasPlace =
+        away.size() < mostAway()
+            || (away.size() == mostAway()
+                && hasThreadAt(SWAMPED_SHARE, SWAMPED_SHARE)
+                && !away.stream().allMatch(roll::isRobbed));
     boolean hasCause =
-        strainNanos >= (away == 0 ? STRAIN_NANOS : FURTHER_STRAIN_NANOS)
+        strainNanos >= (away.isEmpty() ? STRAIN_NANOS : FURTHER_STRAIN_NANOS)
             && areMost(its -> !its.getSlow() && its.getClientsBusy() < FULL_SOCKETS_SHARE);
-    int most = Math.ceilDiv(map.get().members().size(), NODES_PER_ABSENT);
-    return away < most && (slow || hasCause) ? absent.getAsDouble() : 0;
+    return slow || (hasPlace && hasCause) ? absent.getAsDouble() : 0;
   }
 
-  private boolean hasFullThread() {
+  /** While too many are away, the one that loses least returns. */
+  private boolean mustMakeWay() {
+    List<Integer> away = othersAway();
+    Comparator<Integer> byLoss = comparingDouble(this::stalledShare).thenComparing(naturalOrder());
+    return away.size() >= mostAway()
+        && away.stream().allMatch(node -> byLoss.compare(self, node) < 0);
+  }
+
+  private double stalledShare(int node) {
+    NodeReport report = roll.report(node);
+    return report == null ? 1 : report.getStalled();
+  }
+
+  private List<Integer> othersAway() {
+    return others().filter(roll::isSlow).toList();
+  }
+
+  private int mostAway() {
+    return Math.ceilDiv(map.get().members().size(), NODES_PER_ABSENT);
+  }
+
+  private boolean hasThreadAt(double socketsShare, double shardShare) {
     NodeReport own = roll.report(self);
     return own != null
-        && (own.getClientsBusy() >= FULL_SOCKETS_SHARE
-            || own.getCopiesList().stream()
-                .anyMatch(copy -> copy.getOccupied() >= FULL_SHARD_SHARE));
+        && (own.getClientsBusy() >= socketsShare
+            || own.getCopiesList().stream().anyMatch(copy -> copy.getOccupied() >= shardShare));
   }
 
   private Stream<Integer> others() {

@@ -27,10 +27,12 @@ import org.lattice.platform.simulated.SimulatedProcess;
 class SlownessTest implements Slowness.Owner {
   private static final NodeReport WELL =
       NodeReport.newBuilder().setBusy(0.5f).setClientsBusy(0.5).build();
-  private static final NodeReport FULL = WELL.toBuilder().setClientsBusy(0.95).build();
+  private static final NodeReport FULL = WELL.toBuilder().setClientsBusy(0.9).build();
 
   private final Scheduler scheduler = new Scheduler(1);
   private final SimulatedProcess loop = scheduler.newProcess("node");
+  private final Roll roll = new Roll(loop);
+  private NodeReport whenFull = FULL;
   private final Set<Integer> successors = new HashSet<>();
 
   @ParameterizedTest
@@ -99,6 +101,20 @@ class SlownessTest implements Slowness.Owner {
     assertThat(verdicts.get(1).second()).isBetween(26, 28);
   }
 
+  /** As in a run at full size, where three that had recovered kept a node at half speed at work. */
+  @Test
+  void aFourthThatIsSwampedTakesThePlaceOfOneThatHasRecovered() {
+    whenFull = WELL.toBuilder().setClientsBusy(1).build();
+    BiPredicate<Integer, Integer> robbed =
+        (node, second) -> node >= 8 && second >= 20 * (11 - node) && (node != 10 || second < 50);
+
+    List<Verdict> verdicts =
+        verdictsOfTwelve(70, (node, second) -> robbed.test(node, second) ? 0.45 : 0.08, robbed);
+
+    assertThat(verdicts).extracting(Verdict::node).containsExactly(11, 10, 9, 8);
+    assertThat(IntStream.range(0, 12).filter(roll::isSlow)).containsExactly(8, 9, 11);
+  }
+
   @Test
   void aHostThatFillsEachNodeInTurnMovesThemInAThirdOfItsSpellsAtMost() {
     BiPredicate<Integer, Integer> robbed = (node, second) -> node == second / 25 % 12;
@@ -158,7 +174,6 @@ class SlownessTest implements Slowness.Owner {
       int seconds,
       ToDoubleBiFunction<Integer, Integer> absent,
       BiPredicate<Integer, Integer> full) {
-    Roll roll = new Roll(loop);
     ShardMap map = mapOf(12);
     int[] now = {0};
     List<Slowness> all =
@@ -177,7 +192,7 @@ class SlownessTest implements Slowness.Owner {
     List<Verdict> verdicts = new ArrayList<>();
     for (; now[0] < seconds; now[0]++) {
       for (int node = 0; node < all.size(); node++) {
-        NodeReport load = full.test(node, now[0]) && !roll.isSlow(node) ? FULL : WELL;
+        NodeReport load = full.test(node, now[0]) && !roll.isSlow(node) ? whenFull : WELL;
         NodeReport report = all.get(node).describe(load.toBuilder()).build();
         if (report.getSlow() && !roll.isSlow(node)) {
           verdicts.add(new Verdict(node, now[0]));
@@ -194,7 +209,6 @@ class SlownessTest implements Slowness.Owner {
   }
 
   private boolean isSlowAmong(List<NodeReport> all, double absent) {
-    Roll roll = new Roll(loop);
     ShardMap map = mapOf(all.size());
     Slowness slowness = new Slowness(loop, 0, () -> map, roll, () -> absent, this);
     slowness.start();

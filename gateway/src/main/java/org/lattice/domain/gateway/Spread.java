@@ -38,6 +38,9 @@ final class Spread {
 
   private static final double ROOMY = 0.8;
 
+  /** A node that must be emptied fills the others further, or it would keep its clients. */
+  private static final double ROOMY_IN_NEED = 0.88;
+
   /** Within this fraction of its share, a node has neither too many nor too few. */
   private static final double UNEVEN = 0.15;
 
@@ -59,6 +62,7 @@ final class Spread {
 
   private final NodeLoad own;
   private final Map<Integer, NodeLoad> takers;
+  private final Map<Integer, NodeLoad> takersInNeed;
   private final List<NodeLoad> all;
   private final boolean oneLeads;
   private final boolean sparesLeader;
@@ -68,6 +72,7 @@ final class Spread {
   Spread(NodeLoad own, Map<Integer, NodeLoad> siblings) {
     this.own = own;
     this.takers = Maps.filterValues(siblings, load -> fill(load) < ROOMY);
+    this.takersInNeed = Maps.filterValues(siblings, load -> fill(load) < ROOMY_IN_NEED);
     this.all = new ArrayList<>(siblings.values());
     all.add(own);
     this.oneLeads = all.stream().filter(NodeLoad::getLeads).count() == 1;
@@ -85,8 +90,8 @@ final class Spread {
   /** All of them, as fast as the others can take them. */
   List<Move> emptying() {
     // Or the first taker would get all of a few.
-    double part = 1 + (double) own.getClients() / Math.max(1, takers.size());
-    return takers.entrySet().stream()
+    double part = 1 + (double) own.getClients() / Math.max(1, takersInNeed.size());
+    return takersInNeed.entrySet().stream()
         .map(to -> new Move(to.getKey(), Math.min(part, mostPerSecond(to.getValue())), true))
         .toList();
   }
@@ -99,7 +104,7 @@ final class Spread {
    */
   List<Move> easing() {
     double perSecond = Math.max(LEAST_EASING_PER_SECOND, SLOWLY * own.getClients());
-    double rooms = takers.keySet().stream().mapToDouble(this::room).sum();
+    double rooms = takersInNeed.keySet().stream().mapToDouble(this::room).sum();
     return emptying().stream()
         .map(
             move ->
@@ -111,7 +116,7 @@ final class Spread {
   }
 
   private double room(int taker) {
-    return Math.max(LEAST_ROOM, OVERLOADED - requireNonNull(takers.get(taker)).getBusy());
+    return Math.max(LEAST_ROOM, OVERLOADED - requireNonNull(takersInNeed.get(taker)).getBusy());
   }
 
   /** {@code overloaded} is whether this node has been so for longer than a failover takes. */

@@ -3,6 +3,7 @@ package org.lattice.domain.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
@@ -50,6 +51,17 @@ final class SpreadTest {
 
     assertThat(moves)
         .allMatch(move -> move.node() < 3 ? move.perSecond() < 10 : move.perSecond() > 90);
+  }
+
+  @Test
+  void itFillsTheOthersBeyondWhatEveningOutWould() {
+    clients = twelve(0.85 * MOST_CLIENTS);
+    clients[2] = 0.89 * MOST_CLIENTS;
+
+    Spread spread = new Spread(load(0, 1), Map.of(1, load(1, 0.5), 2, load(2, 0.5)));
+
+    assertThat(spread.easing()).extracting(Spread.Move::node).containsExactly(1);
+    assertThat(spread.settling(true)).isEmpty();
   }
 
   @Test
