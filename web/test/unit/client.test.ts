@@ -356,6 +356,20 @@ test("keystrokes gather for as long as the server asks, up to 700 ms", async () 
   expect(sent()).toEqual(["1:1", "2:3", "3:1", "4:1", "5:1", "6:1"]);
 });
 
+test("what is typed after a ban is not gathered into its delta, which the banned are sent", async () => {
+  await type("a");
+  node().tell({ case: "held", value: { ...answer(1), gatherMs: 500 } });
+  await tick();
+  conversation.edit((edits) => edits.setAttribute("!ban.eve@a.example", "1"));
+  await type("bc");
+  await tick(1000);
+  expect(node().deltas.map(({ ops }) => ops.map(({ kind }) => kind.case)[0])).toEqual([
+    "edit",
+    "setAttribute",
+    "edit",
+  ]);
+});
+
 test("a server that asks for gathering and answers nothing is sent ever less", async () => {
   await type("a");
   node().tell({ case: "held", value: { ...answer(1), gatherMs: 100 } });

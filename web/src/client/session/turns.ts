@@ -3,6 +3,7 @@
 // Text has a turn only where its order against such a change matters.
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
+import { bannedBy } from "../document/controls";
 import type { Op, Role } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./submission";
@@ -17,7 +18,9 @@ interface People {
 const decoded = new WeakMap<Uint8Array, People>();
 
 export function changesPeople({ op }: { readonly op: Op }): boolean {
-  return op.kind === "setParticipant" || op.kind === "removeParticipant";
+  return op.kind === "setAttribute"
+    ? bannedBy(op.key) !== undefined
+    : op.kind === "setParticipant" || op.kind === "removeParticipant";
 }
 
 export function peopleIn({ bytes }: Submission): People {

@@ -91,6 +91,12 @@ class DiscoveryTest extends OperationsFixture {
     assertThat(discover("--person", "dan@beta.test"))
         .containsOnlyKeys("alpha.test/partner/conversation.json", "index.json");
     assertThat(discover("--to", "2001-01-01")).containsOnlyKeys("index.json");
+
+    String open = create("open", "'text':'for all'");
+    call("PUT", open + "/participants/_open@alpha.test", "{'role':'reader'}");
+    assertThat(discover("--person", "carol")).containsKey("alpha.test/open/conversation.json");
+    assertThat(discover("--person", "dan@beta.test")).hasSize(2);
+    call("DELETE", open + "/participants/_open@alpha.test", "");
   }
 
   @Test

@@ -37,9 +37,19 @@ public final class Controls {
 
   /** The person whom an operation bans or lets back, if it does that. */
   public static @Nullable String bannedBy(Op op) {
-    return op instanceof Op.SetAttribute set && set.key().startsWith(BAN)
-        ? set.key().substring(BAN.length())
-        : null;
+    return op instanceof Op.SetAttribute set ? bannedBy(set.key()) : null;
+  }
+
+  /** The same for an attribute's key. */
+  public static @Nullable String bannedBy(String key) {
+    return key.startsWith(BAN) ? key.substring(BAN.length()) : null;
+  }
+
+  /** Whether an operation changes a participant or a ban, and so who may read what follows it. */
+  public static boolean changesAccess(Op op) {
+    return op instanceof Op.SetParticipant
+        || op instanceof Op.RemoveParticipant
+        || bannedBy(op) != null;
   }
 
   public static boolean isBanned(Document document, String address) {

@@ -19,6 +19,7 @@ import org.lattice.client.Client;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
+import org.lattice.client.Unsaved;
 import org.lattice.document.Attributes;
 import org.lattice.document.Controls;
 import org.lattice.document.Group;
@@ -29,6 +30,7 @@ import org.lattice.document.Role;
 import org.lattice.document.Span;
 import org.lattice.document.Standing;
 import org.lattice.domain.admin.BlockList;
+import org.lattice.domain.admin.Groups;
 import org.lattice.domain.admin.PublishedGroups;
 import org.lattice.domain.inbox.Filter;
 import org.lattice.domain.inbox.InboxQuery;
@@ -156,6 +158,52 @@ class GroupsTest extends CallStory {
     assertThat(ids(dan, false)).isEmpty();
   }
 
+  @Test
+  void oneWhoTakesOverIsHeldToTheInvitersInThatVeryChange() {
+    save(new Op.SetParticipant(BOB, Role.READER));
+    save(new Op.RemoveParticipant(ANN));
+    var _ = federation.domain(A).call(root -> root.accounts().disable("alice"));
+    federation.runFor(ofSeconds(10));
+    Op takeOver = new Op.SetParticipant(BOB, Role.OWNER);
+    var both =
+        new Change.Plain(List.of(takeOver, new Op.SetParticipant(Group.all(A), Role.READER)));
+
+    assertThat(answer(write(BOB, "both").apply(PAD, both))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(answer(write(BOB, "one").apply(PAD, new Change.Plain(List.of(takeOver)))))
+        .isEqualTo("ok");
+  }
+
+  @Test
+  void newsOfAGroupsConversationsReachesNobodyWhomItHasNotAdmitted() {
+    Staff staff = new Staff(federation, A);
+    String dan = staff.hire("dan");
+    give(staff.publish("sre", A), Role.READER);
+    var _ = federation.domain(A).call(root -> new PublishedGroups(root).withdraw("sre"));
+    List<InboxNews> news = watch(dan);
+
+    staff.set("sre", dan, true);
+    federation.runFor(ofSeconds(3));
+
+    assertThat(news).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {A, B})
+  void deletingAGroupInTheDirectoryEndsItsMembersAccess(String domain) {
+    Staff staff = new Staff(federation, domain);
+    String dan = staff.hire("dan");
+    give(staff.publish("sre", A), Role.READER);
+    staff.set("sre", dan, true);
+    Story.Told told = new Story.Told();
+    var _ = federation.user(dan).open(PAD, told);
+
+    assertThat(federation.domain(domain).<Boolean>call(root -> new Groups(root).remove("g-sre")))
+        .isTrue();
+
+    assertThat(read(dan)).isEqualTo(NOT_FOUND);
+    federation.await("he is shut out", () -> told.closings.contains(Closed.Cause.REMOVED));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
   void anOpenConversationIsInTheInboxesOfThoseWhoJoin(int secondsToBeIndexed) {
@@ -248,6 +296,34 @@ class GroupsTest extends CallStory {
     assertThat(read(dan)).isEqualTo("ok");
     var _ = federation.domain(domain).call(root -> new PublishedGroups(root).withdraw("sre"));
     assertThat(read(dan)).isEqualTo(NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {A, B})
+  void whatAMemberHadSavedStaysSavedIfARestoreLosesTheMembership(String domain) {
+    Staff staff = new Staff(federation, domain);
+    String dan = staff.hire("dan");
+    give(staff.publish("sre", A), Role.EDITOR);
+    ByteString backup = backUp(domain);
+    staff.set("sre", dan, true);
+    User user = federation.user(dan);
+    OpenConversation dans = user.open(PAD);
+    type(dans, "mine");
+    List<Unsaved> sent = user.client().unsaved();
+    var posted = await(post(dan, "key", "hello"));
+    federation.runFor(ofSeconds(3));
+    federation.domain(domain).restore(backup, SimulatedDomain.NODES);
+    federation.runFor(ofSeconds(60));
+
+    Story.Told told = new Story.Told();
+    user.client().resend(sent.getFirst(), told);
+    federation.await("it is answered", () -> told.saved + told.refusals.size() > 0);
+
+    assertThat(told.refusals).isEmpty();
+    assertThat(answer(post(dan, "key", "hello"))).isEqualTo(NOT_FOUND);
+    staff.set("sre", dan, true);
+    var _ = staff.publish("sre", A);
+    assertThat(await(post(dan, "key", "hello"))).isEqualTo(posted);
   }
 
   private void give(String group, Role role) {

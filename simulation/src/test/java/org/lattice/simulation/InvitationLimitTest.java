@@ -10,12 +10,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.lattice.document.Group;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.account.TokenLimits;
 import org.lattice.domain.admin.AccountLists;
 import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
+import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Write;
 
@@ -64,6 +66,21 @@ class InvitationLimitTest extends CallStory {
 
     assertThat(answer(invite(2 * MOST_FOR_ONE, ANN))).isEqualTo("ok");
     assertThat(answer(invite(2 * MOST_FOR_ONE + 1, BOB))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void butItIsForTheDomainsGroupsWhichReachEveryInbox() {
+    token = await(makeToken(null));
+    var everyone = new Change.Plain(List.of(new Op.SetParticipant(Group.all(A), Role.READER)));
+    for (int n = 0; n <= MOST_FOR_ONE; n++) {
+      assertThat(answer(invite(n, ANN))).isEqualTo("ok");
+      SimulatedNode node = nodes.getFirst();
+      var caller = new Write.Caller("pat@a.test", token, "all " + n, 60_000);
+      var write = new Write(node.domain(), node.process(), caller);
+
+      assertThat(answer(write.apply(A + "/spam" + n, everyone)))
+          .isEqualTo(n < MOST_FOR_ONE ? "ok" : REFUSED);
+    }
   }
 
   @Test

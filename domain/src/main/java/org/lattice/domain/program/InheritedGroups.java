@@ -1,17 +1,25 @@
 package org.lattice.domain.program;
 
+import static java.util.stream.Collectors.toCollection;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.GroupRows;
 import org.lattice.domain.ledger.Ledger;
 
@@ -51,8 +59,51 @@ final class InheritedGroups {
     return groups;
   }
 
-  static List<Op> write(Map<String, Role> people) {
+  /** Those whom the origin bans now, or will once what this domain holds or has lost is saved. */
+  static Set<String> banned(Ledger ledger, Conversation origin) {
+    ConversationCopy copy = ledger.conversation(origin.id());
+    Set<String> keys = new TreeSet<>(origin.attributes().keySet());
+    for (Delta held : copy.outbox().changes()) {
+      for (Op op : held.ops()) {
+        if (op instanceof Op.SetAttribute set
+            && !set.value().isEmpty()
+            && mayOwn(copy, origin, held)) {
+          keys.add(set.key());
+        }
+      }
+    }
+    EndedRoles.forEachWaiting(
+        ledger,
+        copy.id(),
+        (subject, role) -> {
+          if (role == null) {
+            keys.add(subject);
+          }
+        });
+    return keys.stream()
+        .flatMap(key -> Stream.ofNullable(Controls.bannedBy(key)))
+        .collect(toCollection(TreeSet::new));
+  }
+
+  private static boolean mayOwn(ConversationCopy copy, Conversation origin, Delta held) {
+    String author = held.writer().author();
+    Op promotion = new Op.SetParticipant(author, Role.OWNER);
+    return origin.role(author) == Role.OWNER
+        || copy.outbox().changes().stream()
+            .anyMatch(
+                other ->
+                    origin.role(other.writer().author()) == Role.OWNER
+                        && other.ops().contains(promotion));
+  }
+
+  /** The bans that the copied version lacks come first. */
+  static List<Op> write(FrozenConversation then, Map<String, Role> people, Set<String> banned) {
     List<Op> ops = new ArrayList<>(List.of(MARK));
+    for (String person : banned) {
+      if (!Controls.isBanned(then.document(), person)) {
+        ops.add(Controls.ban(person, true));
+      }
+    }
     new TreeMap<>(people)
         .forEach(
             (address, role) -> {

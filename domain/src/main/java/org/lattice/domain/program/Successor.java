@@ -363,7 +363,8 @@ public final class Successor {
                   : services.rewinds().to(wish.origin(), version, aside);
             })
         .thenCompose(
-            then -> aside.run(() -> plan(then, wish.peopleGiven(found), crowd).instalments()))
+            then ->
+                aside.run(() -> plan(then, wish.peopleGiven(found), Set.of(), crowd).instalments()))
         .thenCompose(
             all -> {
               List<Op> made = new ArrayList<>(Stored.delta(earlier.getCreation()).ops());
@@ -397,8 +398,8 @@ public final class Successor {
         .call(services -> completedFuture(services.ledger().store()))
         .thenCompose(
             store ->
-                aside
-                    .run(() -> plan(origin, people, crowd))
+                banned(origin)
+                    .thenCompose(banned -> aside.run(() -> plan(origin, people, banned, crowd)))
                     .thenApply(plan -> plan.within(domain.settings().commons().smallest()))
                     .thenCompose(plan -> checkFiles(origin.id(), plan))
                     .thenApply(plan -> plan.weighed(store, origin.id())))
@@ -412,6 +413,18 @@ public final class Successor {
               return last;
             })
         .thenApply(Successor::saved);
+  }
+
+  private CompletableFuture<Set<String>> banned(FrozenConversation origin) {
+    return !mayHaveGroups(origin)
+        ? completedFuture(Set.of())
+        : reads()
+            .start(
+                wish.origin(),
+                now ->
+                    domain.call(
+                        services ->
+                            completedFuture(InheritedGroups.banned(services.ledger(), now))));
   }
 
   /** An earlier try may have found other people for it. */
@@ -447,7 +460,8 @@ public final class Successor {
   }
 
   /** All are made first, so that what cannot be copied is refused before anything is written. */
-  private Plan plan(FrozenConversation origin, Map<String, Role> people, boolean hasCrowd) {
+  private Plan plan(
+      FrozenConversation origin, Map<String, Role> people, Set<String> banned, boolean hasCrowd) {
     Document document = origin.document();
     Map<String, String> attributes = new TreeMap<>(document.attributes());
     attributes.remove(PrivateReplies.PARENT);
@@ -474,7 +488,7 @@ public final class Successor {
       others.keySet().removeIf(crowd::has);
     }
     if (mayHaveGroups(origin)) {
-      invitations.add(InheritedGroups.write(people));
+      invitations.add(InheritedGroups.write(origin, people, banned));
     }
     others.forEach((address, role) -> ops.add(new Op.SetParticipant(address, role)));
 

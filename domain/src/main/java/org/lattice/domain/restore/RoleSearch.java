@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -29,7 +30,10 @@ import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Version;
 
-/** Finds who lost a role in the part of an old hosted history that the backup lacks. */
+/**
+ * Finds who lost a role in the part of an old hosted history that the backup lacks. A ban counts
+ * {@linkplain Lowerings#roleIn as a removal}.
+ */
 final class RoleSearch {
   /** Only a change whose answer was still on its way is sent again. */
   private static final int MOST_OVERTAKEN = 16;
@@ -39,6 +43,7 @@ final class RoleSearch {
 
   private final Map<String, Role> roles = new TreeMap<>();
   private final Set<String> everOwners = new HashSet<>();
+  private final Set<String> everBanned = new HashSet<>();
   private final Set<String> lowered = new HashSet<>();
 
   /** By address, the changes that the other history lacks. */
@@ -116,6 +121,11 @@ final class RoleSearch {
         set(address, role, version, lost);
       } else if (op instanceof Op.RemoveParticipant(String address)) {
         set(address, null, version, lost);
+      } else if (op instanceof Op.SetAttribute ban && Controls.bannedBy(ban) != null) {
+        if (everBanned.add(ban.key())) {
+          roles.put(ban.key(), Role.READER);
+        }
+        set(ban.key(), ban.value().isEmpty() ? Role.READER : null, version, lost);
       }
     }
   }
@@ -182,8 +192,7 @@ final class RoleSearch {
   }
 
   private static boolean changesParticipants(Delta delta) {
-    return delta.ops().stream()
-        .anyMatch(op -> op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant);
+    return delta.ops().stream().anyMatch(Controls::changesAccess);
   }
 
   private static LastRole.Origin origin(Delta delta) {

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -169,7 +170,7 @@ public final class Strangers {
         }
       }
       if (isProgram(tokenKey)) {
-        guests.removeIf(guest -> Names.isAt(guest, ledger.domain()));
+        guests.removeIf(guest -> Names.isAt(guest, ledger.domain()) && !Group.is(guest));
       }
       String occasion = document.id() + " " + delta.writer().id() + " " + delta.number();
       Inviting wish =

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
@@ -219,7 +220,7 @@ final class Lines {
   /** Departures have their own rule. */
   static boolean changesPeople(Delta delta) {
     for (Op op : delta.ops()) {
-      if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
+      if (Controls.changesAccess(op)) {
         return !isDeparture(delta);
       }
     }

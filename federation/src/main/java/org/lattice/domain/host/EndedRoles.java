@@ -1,5 +1,6 @@
 package org.lattice.domain.host;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Limits;
@@ -169,19 +171,23 @@ public final class EndedRoles implements Ledger.Listener {
     for (LastRole last : lost) {
       String address = last.getAddress();
       Role role = Lowerings.role(last);
+      if (Lowerings.rank(role) >= Lowerings.rank(Lowerings.roleIn(document, address))) {
+        continue;
+      }
       boolean made =
           ops.contains(
-              role == null
-                  ? new Op.RemoveParticipant(address)
-                  : new Op.SetParticipant(address, role));
-      if (Lowerings.rank(role) < Lowerings.rank(document.role(address))
-          && (last.getInDoubt() || !made)) {
-        String what = role == null ? "removed" : "demoted";
+              role == null ? Lowerings.ending(address) : new Op.SetParticipant(address, role));
+      if (last.getInDoubt() || !made) {
+        String banned = Controls.bannedBy(address);
+        String what = banned != null ? "banned" : role == null ? "removed" : "demoted";
         String reason =
             made
                 ? what + " again, though that may have been undone on purpose"
                 : what + " in old data, but nobody here may repeat that";
-        term.rounds().add(Stored.write(Doubts.ofRole(address, document.id(), reason)));
+        term.rounds()
+            .add(
+                Stored.write(
+                    Doubts.ofRole(requireNonNullElse(banned, address), document.id(), reason)));
       }
     }
   }

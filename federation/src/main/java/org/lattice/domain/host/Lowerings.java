@@ -38,7 +38,7 @@ public final class Lowerings {
 
   private final String domain;
   private final Function<String, Standing> truth;
-  private final boolean hasContributors;
+  private final boolean isRaised;
   private final boolean onlyOwnersManage;
   private final Map<String, Role> roles = new TreeMap<>();
   private final Set<String> absent;
@@ -50,7 +50,7 @@ public final class Lowerings {
   private Lowerings(String domain, Conversation document, Function<String, Standing> truth) {
     this.domain = domain;
     this.truth = truth;
-    hasContributors = document.level() > Levels.FIRST;
+    isRaised = document.level() > Levels.FIRST;
     onlyOwnersManage = Controls.restricts(document, Restriction.INVITE);
     absent = new HashSet<>(document.absent().keySet());
     document.participants().forEach(this::set);
@@ -71,7 +71,7 @@ public final class Lowerings {
     // Those who can make a change go last, so that they can make the others first.
     List<LastRole> lower =
         lost.values().stream()
-            .filter(last -> rank(last) < rank(document.role(last.getAddress())))
+            .filter(last -> rank(last) < rank(roleIn(document, last.getAddress())))
             .sorted(
                 Comparator.comparing((LastRole last) -> Names.isAt(last.getAddress(), domain))
                     .thenComparingInt(last -> rank(document.role(last.getAddress()))))
@@ -113,6 +113,12 @@ public final class Lowerings {
    */
   private void lower(LastRole last) {
     String address = last.getAddress();
+    if (Controls.bannedBy(address) != null) {
+      author(last, true)
+          .filter(_ -> isRaised)
+          .ifPresent(by -> changes.add(new Change(by, List.of(ending(address)))));
+      return;
+    }
     boolean closes = role(last) == null && roles.size() == 1;
     if (closes || !presentOwners.equals(Set.of(address))) {
       change(last);
@@ -133,12 +139,12 @@ public final class Lowerings {
   private void change(LastRole last) {
     String address = last.getAddress();
     // The raise may have been lost too, and a wish for it could be refused.
-    Role role = role(last) == Role.CONTRIBUTOR && !hasContributors ? Role.READER : role(last);
+    Role role = role(last) == Role.CONTRIBUTOR && !isRaised ? Role.READER : role(last);
     Optional<String> author = author(last, onlyOwnersManage || roles.get(address) == Role.OWNER);
     if (role == null) {
       author
           .or(() -> Optional.of(address).filter(this::mayWrite))
-          .ifPresent(by -> add(by, address, null, new Op.RemoveParticipant(address)));
+          .ifPresent(by -> add(by, address, null, ending(address)));
     } else {
       author.ifPresent(
           by -> add(by, address, role, RoleChangeMark.OP, new Op.SetParticipant(address, role)));
@@ -184,6 +190,21 @@ public final class Lowerings {
   /** Whether this server can write in that participant's name. */
   private boolean mayWrite(String participant) {
     return Names.isAt(participant, domain) && !Group.is(participant);
+  }
+
+  /** A ban's key stands for a reader, whom setting it removes. */
+  public static @Nullable Role roleIn(Conversation document, String subject) {
+    String person = Controls.bannedBy(subject);
+    if (person == null) {
+      return document.role(subject);
+    }
+    return Controls.isBanned(document, person) ? null : Role.READER;
+  }
+
+  /** What leaves it with no role. */
+  static Op ending(String subject) {
+    String person = Controls.bannedBy(subject);
+    return person == null ? new Op.RemoveParticipant(subject) : Controls.ban(person, true);
   }
 
   static @Nullable Role role(LastRole last) {

@@ -165,12 +165,17 @@ public final class Access {
   }
 
   /**
-   * Whether the account is barred, but may have written here before a block, or before a restore
-   * lost it.
+   * Whether the account is kept out, but may have written here before a block, or before a restore
+   * lost it or its place in a group.
    */
   public static boolean mayBeLost(Ledger ledger, ConversationCopy copy, String address) {
-    if (copy.version == 0 || copy.isErased() || !ledger.access().isBarred(copy, address)) {
+    if (copy.version == 0 || copy.isErased()) {
       return false;
+    }
+    if (!ledger.access().isBarred(copy, address)) {
+      return ledger.cache().restores().any()
+          && ledger.groups().hadNamed(copy)
+          && !ledger.access().wasInvited(copy, address);
     }
     long beganMillis = ledger.invitations().beganMillis();
     return ledger.cache().restores().any()

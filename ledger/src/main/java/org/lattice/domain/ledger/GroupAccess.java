@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Group;
 import org.lattice.document.Limits;
+import org.lattice.document.Names;
 import org.lattice.domain.ledger.GroupRows.Membership;
 import org.lattice.domain.proto.GroupsProto.GroupInvitation;
 import org.lattice.domain.proto.GroupsProto.GroupRow;
@@ -39,6 +41,11 @@ public final class GroupAccess {
 
   /** Whether any conversation of this shard has ever listed one of this domain's groups. */
   private @Nullable Boolean inUse;
+
+  /** The memberships that the rows being written may begin or end, and whether each holds now. */
+  private final Map<Seat, Boolean> touched = new LinkedHashMap<>();
+
+  private record Seat(String group, String address) {}
 
   /** One conversation's rows. */
   record Known(Map<String, GroupInvitation> invitations, Set<String> banned) {}
@@ -97,6 +104,11 @@ public final class GroupAccess {
     return false;
   }
 
+  /** Whether any group of the directory was ever let into the conversation. */
+  boolean hadNamed(ConversationCopy copy) {
+    return isInUse() && known(copy).invitations().keySet().stream().anyMatch(Group::isNamed);
+  }
+
   /** Whether the group was ever let into the conversation. */
   public boolean wasLetIn(ConversationCopy copy, String group) {
     return known(copy).invitations().containsKey(group);
@@ -137,8 +149,11 @@ public final class GroupAccess {
     return groupsOf(address, Membership.PRESENT::equals);
   }
 
-  /** The groups through which an account could ever read anything. */
+  /** This domain's groups through which a person could ever read anything. */
   public List<String> everOf(String address) {
+    if (!Names.isAt(address, domain)) {
+      return List.of();
+    }
     List<String> groups = groupsOf(address, membership -> membership != Membership.NEVER);
     groups.add(Group.open(domain));
     return groups;
@@ -263,6 +278,18 @@ public final class GroupAccess {
     if (published != null && rows.stream().map(Row::getKey).anyMatch(Keys.GROUP::has)) {
       published = null;
     }
+    // A notice names the group's conversations, so nobody else may get one.
+    touched.forEach(
+        (seat, was) -> {
+          if (was != holds(seat)) {
+            announcer.accept(listener -> listener.regrouped(seat.group(), seat.address()));
+          }
+        });
+    touched.clear();
+  }
+
+  private boolean holds(Seat seat) {
+    return GroupRows.membership(store, seat.group(), seat.address()) == Membership.PRESENT;
   }
 
   private void changed(String name, Predicate<GroupRow> concerned) {
@@ -275,7 +302,7 @@ public final class GroupAccess {
         .forEach(
             (group, row) -> {
               if (concerned.test(row)) {
-                announcer.accept(listener -> listener.regrouped(group, address));
+                touched.computeIfAbsent(new Seat(group, address), this::holds);
               }
             });
   }

@@ -77,8 +77,11 @@ public final class GroupRows {
     return named.getSetup() != Epochs.setup(store);
   }
 
-  /** Of the account's own domain's groups. Only its tokens keep a disabled account out. */
+  /** Of one of this domain's groups. Only its tokens keep a disabled account out. */
   static Membership membership(Store store, String group, String address) {
+    if (!Names.isAt(address, Names.domainOf(group))) {
+      return Membership.NEVER;
+    }
     if (!Group.isNamed(group)) {
       return Membership.PRESENT;
     }

@@ -192,12 +192,13 @@ final class Ordering {
 
   private void checkAccounts(Conversation document, Delta delta) throws Refusal {
     for (int i = 0; i < delta.ops().size(); i++) {
-      if (delta.ops().get(i) instanceof Op.SetParticipant set
-          && copy.isLocal(set.address())
-          && mayInvite(document, delta)) {
+      if (delta.ops().get(i) instanceof Op.SetParticipant set && copy.isLocal(set.address())) {
         if (Group.is(set.address())) {
-          checkGroup(document, set.address(), delta.writer().author());
-        } else if (!ledger.invitations().existedBefore(set.address(), effects.index)) {
+          if (mayInvite(document, delta) || triesToTakeOver(document, delta)) {
+            checkGroup(document, set.address(), delta.writer().author());
+          }
+        } else if (mayInvite(document, delta)
+            && !ledger.invitations().existedBefore(set.address(), effects.index)) {
           throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
         }
       }
@@ -244,6 +245,13 @@ final class Ordering {
     return document.version() == 0
         ? delta.creates() && copy.isLocal(delta.writer().author())
         : role == Role.EDITOR || role == Role.OWNER;
+  }
+
+  /** A reader who does so may invite in the same delta. */
+  private static boolean triesToTakeOver(Conversation document, Delta delta) {
+    String author = delta.writer().author();
+    return document.role(author) != null
+        && delta.ops().contains(new Op.SetParticipant(author, Role.OWNER));
   }
 
   private static boolean isMember(Conversation document, Delta delta) {

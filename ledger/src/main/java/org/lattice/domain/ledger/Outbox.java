@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
+import org.lattice.document.Controls;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
@@ -183,7 +184,7 @@ public final class Outbox {
     var held = new Held(delta, place, storesPlace);
     runs.computeIfAbsent(delta.writer(), _ -> new HeldRun()).deltas.put(delta.number(), held);
     for (Op op : delta.ops()) {
-      if (op instanceof Op.SetParticipant || op instanceof Op.RemoveParticipant) {
+      if (Controls.changesAccess(op)) {
         changes.add(held);
         break;
       }

@@ -8,8 +8,10 @@ import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -216,27 +218,36 @@ final class DiscoveryCalls {
 
   /** One conversation, for a thread that may wait. */
   private record Source(Shards.Copy copy, String id) {
-    /** The last version of the period, or 0 if none is, or none while the person took part. */
+    /**
+     * The last version of the period, or 0 if none is, or none while the person or one of their
+     * groups took part.
+     */
     long lastWanted(Period period, @Nullable String person) {
       long head = ask(domain -> domain.inspector().head(id)).version();
       long last = 0;
-      boolean takesPart = person == null;
+      Set<String> theirs = new HashSet<>();
+      if (person != null) {
+        theirs.add(person);
+        theirs.addAll(
+            ask(domain -> domain.read(services -> services.ledger().groups().everOf(person))));
+      }
+      Set<String> listed = new HashSet<>();
       boolean wanted = false;
       for (List<Version> page = page(0, head);
           !page.isEmpty();
           page = page(page.getLast().number(), head)) {
         for (Version version : page) {
-          boolean tookPart = takesPart;
+          boolean tookPart = person == null || !listed.isEmpty();
           for (Op op : version.entry().ops()) {
-            if (op instanceof Op.SetParticipant set && set.address().equals(person)) {
-              takesPart = true;
-            } else if (op instanceof Op.RemoveParticipant(String who) && who.equals(person)) {
-              takesPart = false;
+            if (op instanceof Op.SetParticipant set && theirs.contains(set.address())) {
+              listed.add(set.address());
+            } else if (op instanceof Op.RemoveParticipant(String who)) {
+              listed.remove(who);
             }
           }
           if (period.holds(version.entry().timeMillis())) {
             last = version.number();
-            wanted |= tookPart || takesPart || version.writer().author().equals(person);
+            wanted |= tookPart || !listed.isEmpty() || version.writer().author().equals(person);
           }
         }
       }
