@@ -38,6 +38,7 @@ public final class Checker implements Observer {
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, Integer> restores = new HashMap<>();
   private final LevelWatch levels;
+  private final Teams teams;
   private final Hasher fingerprint = Hashing.murmur3_128().newHasher();
 
   /** Starts to watch a federation that has not run yet. */
@@ -45,12 +46,17 @@ public final class Checker implements Observer {
     this.federation = federation;
     this.trace = trace;
     this.levels = new LevelWatch(this::nanos);
+    this.teams = new Teams(this::nanos, histories.values());
     federation.observe(this);
   }
 
   public History history(String conversation) {
     return histories.computeIfAbsent(
-        conversation, id -> new History(id, federation::isEnrolled, levels::wasEverOld));
+        conversation, id -> new History(id, federation::isEnrolled, levels::wasEverOld, teams));
+  }
+
+  public Teams teams() {
+    return teams;
   }
 
   public Collection<History> histories() {
@@ -132,6 +138,10 @@ public final class Checker implements Observer {
       history.refusedByHost(writer, refusal.getNumber(), verdict);
     } else if (refusal.getCode().equals(Refusal.OUTDATED)) {
       history.wishRefused(writer, refusal.getNumber());
+    } else if (refusal.getCode().equals(Refusal.NOT_PARTICIPANT)
+        && history.groups().isUsed()
+        && teams.wasRestored(ledger.domain())) {
+      history.memberRefused(writer, refusal.getNumber());
     }
   }
 
@@ -166,6 +176,7 @@ public final class Checker implements Observer {
   @Override
   public void restored(String domain) {
     restores.merge(domain, 1, Integer::sum);
+    teams.restored(domain);
     histories.values().forEach(history -> history.restored(domain));
   }
 

@@ -188,15 +188,19 @@ final class ClientWatch implements ClientListener {
   }
 
   private void content(History history, long version, ByteString hash) {
-    require(
-        history.isHashAt(version, hash),
-        "%s: %s got another version %d",
-        history.id(),
-        address,
-        version);
+    head(history, version, hash);
     require(
         version <= history.readable(address),
         "%s: %s got version %d after their removal",
+        history.id(),
+        address,
+        version);
+  }
+
+  private void head(History history, long version, ByteString hash) {
+    require(
+        history.isHashAt(version, hash),
+        "%s: %s got another version %d",
         history.id(),
         address,
         version);
@@ -221,7 +225,10 @@ final class ClientWatch implements ClientListener {
         history.id(),
         address,
         version.number());
-    content(history, saved.getVersion(), saved.getHash());
+    head(
+        history,
+        saved.getVersion(),
+        saved.getHash()); // It may have been on its way as they left a group.
   }
 
   private void refused(Refused refused) {
@@ -244,11 +251,15 @@ final class ClientWatch implements ClientListener {
     boolean ofView = floor == null || closed.getCause() == Closed.Cause.REMOVED;
     long since = ofView && position != null ? position : floor != null ? floor : 0;
     Long resumed = resumes.remove(history.id());
-    if (closed.getCause() == Closed.Cause.REMOVED && floor != null && resumed != null) {
+    if (closed.getCause() != Closed.Cause.NOT_FOUND && floor != null && resumed != null) {
       since = Math.min(since, resumed); // They may not read what they missed while they were out.
     }
     boolean denied =
-        closed.getCause() == Closed.Cause.REMOVED || closed.getCause() == Closed.Cause.NOT_FOUND;
+        closed.getCause() == Closed.Cause.REMOVED
+            || closed.getCause() == Closed.Cause.NOT_FOUND
+            || (closed.getCause() == Closed.Cause.DIVERGED
+                && history.groups().isUsed()
+                && checker.teams().excusesLoss(address));
     Long askedNanos = openedNanos.remove(history.id());
     if (closed.getCause() == Closed.Cause.NOT_FOUND
         && askedNanos != null
@@ -257,7 +268,7 @@ final class ClientWatch implements ClientListener {
     }
     require(
         denied
-            && (history.wasOutside(address, since)
+            && (history.wasOutside(address, since, askedNanos == null ? 0 : askedNanos)
                 || history.wasLeaving(
                     address, since, refusedBeforeOpen.getOrDefault(history.id(), Set.of()))
                 || history.isInvitedTooEarly(address)),

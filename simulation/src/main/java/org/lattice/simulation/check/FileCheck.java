@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Attachment;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.domain.Domain;
 import org.lattice.domain.ledger.FileRows;
@@ -64,7 +65,7 @@ public final class FileCheck {
     for (SimulatedDomain domain : federation.domains()) {
       Optional<String> reader =
           history.document().participants().keySet().stream()
-              .filter(address -> Names.isAt(address, domain.name()))
+              .filter(address -> Names.isAt(address, domain.name()) && !Group.is(address))
               .min(comparingLong(history::addedAt));
       for (int seat = 0; reader.isPresent() && seat < ShardMap.SEATS; seat++) {
         String where =

@@ -16,12 +16,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lattice.document.Attachment;
 import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.ErasedMessages;
+import org.lattice.document.Group;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
@@ -46,6 +48,7 @@ public final class History {
   private final Predicate<String> hasAccount;
   private final Predicate<String> wasOld;
   private final Conversation document;
+  private final GroupRights groups;
   private final List<Version> versions = new ArrayList<>();
   private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
   private final Map<WriterId, Long> refusedFrom = new HashMap<>();
@@ -74,6 +77,7 @@ public final class History {
   private final Map<String, Long> shown = new HashMap<>();
 
   private boolean ended;
+  private int savedOfMembers;
 
   /**
    * A node reports a refusal before the versions of the same log entry, and may fail in between.
@@ -82,7 +86,8 @@ public final class History {
    */
   record Verdict(String code, long byVersion) {}
 
-  History(String id, Predicate<String> hasAccount, Predicate<String> wasOld) {
+  History(String id, Predicate<String> hasAccount, Predicate<String> wasOld, Teams teams) {
+    this.groups = new GroupRights(id, teams);
     this.wasOld = wasOld;
     this.hasAccount = hasAccount;
     this.id = id;
@@ -110,14 +115,29 @@ public final class History {
   }
 
   public boolean takesPart(String address) {
-    return document.role(address) != null;
+    return document.role(address) != null || admitting(address).findAny().isPresent();
+  }
+
+  /** The groups that surely admit the person now. */
+  Stream<String> admitting(String person) {
+    return groups.admitting(person, head(), Long.MAX_VALUE - 1);
+  }
+
+  GroupRights groups() {
+    return groups;
+  }
+
+  /** How many deltas are by those who took part only through groups. */
+  public int savedOfMembers() {
+    return savedOfMembers;
   }
 
   /** The last version that an address or a domain may read. */
   public long readable(String reader) {
-    return reader.equals(Names.hostOf(id))
-        ? head()
-        : Math.min(head(), removedAt.getOrDefault(reader, 0L));
+    long own = reader.equals(Names.hostOf(id)) ? head() : removedAt.getOrDefault(reader, 0L);
+    return Math.min(
+        head(),
+        own < head() && Names.isAddress(reader) ? Math.max(own, groups.readable(reader)) : own);
   }
 
   /** The last version that any of a domain's nodes has applied. */
@@ -233,6 +253,7 @@ public final class History {
   }
 
   void submitted(Delta delta) {
+    groups.submitted(delta);
     submitted
         .computeIfAbsent(delta.writer(), _ -> new HashMap<>())
         .putIfAbsent(delta.number(), delta);
@@ -281,6 +302,21 @@ public final class History {
         id,
         number,
         writer);
+    refuseAtHome(writer, number);
+  }
+
+  /** So it may refuse someone whose place in a group a restore has lost. */
+  void memberRefused(WriterId writer, long number) {
+    require(
+        number > document.lastNumber(writer),
+        "%s: delta %d of %s was applied, then refused",
+        id,
+        number,
+        writer);
+    refuseAtHome(writer, number);
+  }
+
+  private void refuseAtHome(WriterId writer, long number) {
     if (refusedFrom.putIfAbsent(writer, number) == null) {
       refusedAtHome.add(writer);
     }
@@ -313,9 +349,10 @@ public final class History {
         .findFirst();
   }
 
-  /** Whether the address was no participant at some version from this one on. */
-  boolean wasOutside(String address, long since) {
-    return !takesPart(address) || addedAt(address) > since;
+  /** Whether neither its listing nor any one group has admitted the address ever since. */
+  boolean wasOutside(String address, long since, long sinceNanos) {
+    return (document.role(address) == null || addedAt(address) > since)
+        && groups.admitting(address, since, sinceNanos).findAny().isEmpty();
   }
 
   /** Whether the address was last invited before it had an account. */
@@ -388,11 +425,20 @@ public final class History {
       require(revocable.remove(delta.writer()), "%s: %s was refused, then applied", id, delta);
       refusedFrom.remove(delta.writer());
     }
-    require(hasBase(delta), "%s: %s was written against another history", id, delta);
+    // A host cannot tell the hashes of an erased span.
+    require(
+        hasBase(delta) || erased().covers(delta.baseVersion()),
+        "%s: %s was written against another history",
+        id,
+        delta);
+    checkControls(delta);
+    document.limitGroups(groups.namings(delta, head()).getFirst());
     replay(document, version);
+    document.limitGroups(null);
     versions.add(version);
+    groups.extend(delta, document);
     for (Op op : delta.ops()) {
-      if (op instanceof Op.SetParticipant set) {
+      if (op instanceof Op.SetParticipant set && !Group.is(set.address())) {
         var _ =
             hasAccount.test(set.address())
                 ? invitedTooEarly.remove(set.address())
@@ -409,13 +455,39 @@ public final class History {
     Set<String> present = new HashSet<>(document.participants().keySet());
     present.addAll(document.domains());
     // A first delta may add its author and remove them again.
-    removedAt.putIfAbsent(delta.writer().author(), head());
+    if (head() == 1) {
+      removedAt.put(delta.writer().author(), head());
+    }
     removedAt.replaceAll((reader, at) -> at == PRESENT && !present.contains(reader) ? head() : at);
     for (String reader : present) {
       if (!Objects.equals(removedAt.put(reader, PRESENT), PRESENT)
           || (Names.isAddress(reader) && delta.ops().contains(new Op.RemoveParticipant(reader)))) {
         addedAt.put(reader, head());
       }
+    }
+  }
+
+  /** Apart from the document's own checks, which the servers share. */
+  private void checkControls(Delta delta) {
+    String author = delta.writer().author();
+    Role role = document.role(author);
+    if (level() == Levels.FIRST || Names.isServer(author) || role == Role.OWNER) {
+      return;
+    }
+    savedOfMembers += role == null ? 1 : 0;
+    require(
+        role != null || !GroupRights.isBanned(document, author), "%s: %s passed a ban", id, delta);
+    require(!groups.intrudes(delta, document), "%s: %s passed the inviters", id, delta);
+    for (Op op : delta.ops()) {
+      long message =
+          op instanceof Op.Edit edit
+              ? edit.message()
+              : op instanceof Op.DeleteMessage delete ? delete.id() : 0;
+      require(
+          !document.attributes().containsKey("!lock." + message),
+          "%s: %s passed a lock",
+          id,
+          delta);
     }
   }
 
@@ -449,7 +521,7 @@ public final class History {
     return switch (set.standing()) {
       case PRESENT, DISABLED -> true;
       case OUTDATED -> level() > Levels.FIRST && wasOld.test(Names.domainOf(set.address()));
-      default -> everInvitedTooEarly.contains(set.address());
+      default -> everInvitedTooEarly.contains(set.address()) || groups.wasKeptOut(set.address());
     };
   }
 
@@ -460,7 +532,11 @@ public final class History {
               op ->
                   op instanceof Op.SetParticipant set
                       && Names.domainOf(set.address()).equals(Names.hostOf(id))
+                      && !Group.is(set.address())
                       && !hasAccount.test(set.address()));
+    }
+    if (code.equals(Refusal.FORBIDDEN) && groups.intrudes(delta, document)) {
+      return true;
     }
     if (code.equals(Refusal.REMOVED)) {
       List<Op> ops = delta.ops();
@@ -482,11 +558,15 @@ public final class History {
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;
     }
-    try {
-      var _ = Conversation.load(document.save()).order(delta, document.keyTimeMillis());
-    } catch (Refusal refusal) {
-      if (refusal.code().equals(code)) {
-        return true;
+    for (List<String> named : groups.namings(delta, head())) {
+      try {
+        Conversation trial = Conversation.load(document.save());
+        trial.limitGroups(named);
+        var _ = trial.order(delta, document.keyTimeMillis());
+      } catch (Refusal refusal) {
+        if (refusal.code().equals(code)) {
+          return true;
+        }
       }
     }
     return code.equals(Refusal.BAD_BASE) && !hasBase(delta);

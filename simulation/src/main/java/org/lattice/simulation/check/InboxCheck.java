@@ -61,9 +61,10 @@ public record InboxCheck(Federation federation, Checker checker) {
             document -> {
               Ledger ledger = requireNonNull(shard.services()).ledger();
               Map<String, String> queries = new TreeMap<>();
-              for (String address : document.participants().keySet()) {
+              for (String address : document.people()) {
                 if (Names.isAt(address, ledger.domain())
-                    && ledger.access().admits(ledger.conversation(id), document, address)) {
+                    && ledger.access().admits(ledger.conversation(id), document, address)
+                    && ledger.access().isInInbox(ledger.conversation(id), address)) {
                   queries.put(address, words(document, new Random(address.hashCode())));
                 }
               }

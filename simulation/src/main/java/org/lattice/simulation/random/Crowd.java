@@ -99,6 +99,12 @@ final class Crowd {
     devices.forEach(device -> device.open(conversations.getFirst()));
   }
 
+  /** Someone whom no conversation lists yet. */
+  void add(String address) {
+    addresses.add(address);
+    devices.add(new Device(world, address));
+  }
+
   List<Device> devices() {
     return devices;
   }

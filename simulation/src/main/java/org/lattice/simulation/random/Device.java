@@ -3,6 +3,8 @@ package org.lattice.simulation.random;
 import static java.util.Objects.requireNonNull;
 import static org.lattice.simulation.check.BrokenPromise.require;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,9 @@ import java.util.stream.Stream;
 import org.lattice.client.ConversationListener;
 import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
+import org.lattice.document.Delta;
 import org.lattice.document.Names;
+import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.protocol.proto.ClientProto;
@@ -100,6 +104,13 @@ final class Device implements ConversationListener {
     }
   }
 
+  /** By a new writer, so that a refusal takes no typing with it. */
+  void submit(OpenConversation open, List<Op> ops) {
+    WriterId writer = new WriterId(address, user.client().newId());
+    Delta delta = Delta.of(writer, 1, open.version(), open.hash(), ByteString.EMPTY, ops);
+    user.client().resend(new Unsaved(open.id(), List.of(delta)), this);
+  }
+
   void remember() {
     List<Unsaved> unsaved = user.client().unsaved();
     remembered = unsaved.isEmpty() ? remembered : unsaved;
@@ -168,7 +179,16 @@ final class Device implements ConversationListener {
 
   @Override
   public void closed(Closed.Cause cause) {
-    require(cause != Closed.Cause.DIVERGED, "%s could not apply an update", address);
+    if (cause == Closed.Cause.DIVERGED) {
+      // The checker hears a server's message only after the client.
+      world.after(
+          Duration.ZERO,
+          () ->
+              require(
+                  world.checker().teams().wasToldOfLoss(address),
+                  "%s could not apply an update",
+                  address));
+    }
   }
 
   private User connect() {

@@ -50,6 +50,7 @@ public final class RandomRun {
   private final Uploads uploads;
   private final Starvation starvation;
   private final Erasures erasures;
+  private final Groupings groupings;
   private final boolean checksInboxes;
   private final boolean readsAhead;
 
@@ -88,6 +89,8 @@ public final class RandomRun {
     starvation = new Starvation(world, new Dice(others.split()));
     erasures =
         new Erasures(world, new Dice(new SplittableRandom(Long.rotateLeft(seed, 17)).split()));
+    groupings =
+        new Groupings(world, new Dice(new SplittableRandom(Long.rotateLeft(seed, 41)).split()));
     if (seed % SEEDS_PER_LATE_DIRECTORY == 0) {
       new LateDirectory(world, new Dice(others.split())).begin();
     }
@@ -152,6 +155,7 @@ public final class RandomRun {
     WrongClocks clocks = new WrongClocks(world, setting);
     Crowd crowd = new Crowd(world, strangers);
     crowd.gather();
+    groupings.begin(crowd, upgrades.beginsFinished());
     Nemesis nemesis = new Nemesis(world, strangers, List.of(Fault.values()));
     int stepsPerFault = dice.scaled(3, 15);
     int longestGapMillis = dice.scaled(500, 10_000);
@@ -163,6 +167,7 @@ public final class RandomRun {
       starvation.step();
       uploads.step(crowd.devices());
       erasures.step(crowd.devices());
+      groupings.step(crowd.devices(), strangers);
       secondRelay.step(world);
       upgrades.step(world, crowd.devices());
       splits.step(world, nemesis);
@@ -180,17 +185,18 @@ public final class RandomRun {
     links.heal();
     secondRelay.heal();
     splits.heal();
-    upgrades.heal(world, erasures.erases());
+    upgrades.heal(world, erasures.erases() || groupings.groups());
     nemesis.heal();
 
     Convergence convergence = new Convergence(federation, world.checker());
-    convergence.await(crowd::lag);
+    convergence.await(() -> groupings.lag().or(crowd::lag));
     erasures.check();
     crowd.openAll();
     convergence.await(crowd::lag);
     if (checksInboxes) {
       new InboxCheck(federation, world.checker()).run();
     }
+    groupings.check();
     uploads.check();
     crowd.typeOnce();
     convergence.await(crowd::lag);
@@ -233,6 +239,7 @@ public final class RandomRun {
         "simulated seconds", Duration.ofNanos(world.federation().scheduler().nanos()).toSeconds());
     for (History history : world.checker().histories()) {
       tally.add("deltas saved", history.head());
+      tally.add("deltas saved of groups' members", history.savedOfMembers());
       tally.add("writers refused", history.refusals());
       tally.add("conversations raised", history.level() - Levels.FIRST);
     }

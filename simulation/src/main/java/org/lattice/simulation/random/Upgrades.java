@@ -1,15 +1,11 @@
 package org.lattice.simulation.random;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.lattice.client.Client;
 import org.lattice.client.OpenConversation;
-import org.lattice.client.Unsaved;
 import org.lattice.document.Controls;
-import org.lattice.document.Delta;
 import org.lattice.document.Document;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
@@ -17,7 +13,6 @@ import org.lattice.document.Op;
 import org.lattice.document.Restriction;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
-import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.setup.Settings;
 import org.lattice.simulation.SimulatedDomain;
@@ -55,6 +50,10 @@ final class Upgrades {
     controls = wishes && more.oneIn(2) ? more : null;
   }
 
+  boolean beginsFinished() {
+    return !unfinished;
+  }
+
   Settings begin(Settings settings) {
     return unfinished ? settings.withFirstFormat(firstFormat) : settings;
   }
@@ -79,19 +78,19 @@ final class Upgrades {
   }
 
   /** Domains that were left behind catch up, and erase, only once they have finished. */
-  void heal(World world, boolean erases) {
-    if (unfinished && (wishes || erases)) {
+  void heal(World world, boolean needsLevel) {
+    if (unfinished && (wishes || needsLevel)) {
       for (SimulatedDomain domain : world.domains()) {
         SimulatedNode node = dice.pick(domain.nodes());
         node.process().execute(() -> finish(world, node));
       }
-      world.after(Duration.ofSeconds(5), () -> heal(world, erases));
+      world.after(Duration.ofSeconds(5), () -> heal(world, needsLevel));
     }
   }
 
   private void wish(Device device, LevelWish wish) {
     if (!device.editable().isEmpty()) {
-      submit(device, dice.pick(device.editable()), List.of(wish.op()));
+      device.submit(dice.pick(device.editable()), List.of(wish.op()));
     }
   }
 
@@ -103,22 +102,13 @@ final class Upgrades {
     Document document = open.document();
     boolean on = !dice.oneIn(3);
     if (dice.oneIn(3) && document.role(other) != null) {
-      submit(
-          device, open, List.of(RoleChangeMark.OP, new Op.SetParticipant(other, Role.CONTRIBUTOR)));
+      device.submit(
+          open, List.of(RoleChangeMark.OP, new Op.SetParticipant(other, Role.CONTRIBUTOR)));
     } else if (dice.oneIn(2) && document.messageCount() > 0) {
-      submit(device, open, List.of(Controls.lock(dice.pick(document.messages()).id(), on)));
+      device.submit(open, List.of(Controls.lock(dice.pick(document.messages()).id(), on)));
     } else {
-      submit(
-          device, open, List.of(Controls.restrict(dice.pick(List.of(Restriction.values())), on)));
+      device.submit(open, List.of(Controls.restrict(dice.pick(List.of(Restriction.values())), on)));
     }
-  }
-
-  /** By a new writer, so that a refusal takes no typing with it. */
-  private static void submit(Device device, OpenConversation open, List<Op> ops) {
-    Client client = device.user().client();
-    WriterId writer = new WriterId(client.address(), client.newId());
-    Delta delta = Delta.of(writer, 1, open.version(), open.hash(), ByteString.EMPTY, ops);
-    client.resend(new Unsaved(open.id(), List.of(delta)), device);
   }
 
   private static void finish(World world, SimulatedNode node) {
