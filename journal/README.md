@@ -152,7 +152,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Crowds, restarts and headroom on one core](crowds-restarts-and-headroom.md) | A second socket was built after all: [standby-sockets](standby-sockets.md). |
 | [Standby sockets, and resuming the idle last](standby-sockets.md) | |
 | [Losing a node at full size](losing-a-node-at-full-size.md) | Cold code, and the wait for hosted shards: [handing-over-warm](handing-over-warm.md). |
-| [Handing over warm](handing-over-warm.md) | |
+| [Handing over warm](handing-over-warm.md) | When gateways turn to a new copy, and why three nodes took 6 to 8 s: the next entry. |
+| [The seconds after a loss](the-seconds-after-a-loss.md) | |
 | [Why others wait when readers arrive](arrivals-on-one-machine.md) | |
 
 ## A node's time and memory
