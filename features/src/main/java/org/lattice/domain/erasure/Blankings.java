@@ -28,7 +28,7 @@ import org.lattice.protocol.proto.ErasureProto.ErasureState;
 /** What a leader does about erased messages, be its domain their host or a member. */
 final class Blankings {
   /** The rest are looked at again. */
-  private static final int MOST_WAITING = 64;
+  private static final int MOST_WAITING = 256;
 
   private static final int MOST_WAITING_BYTES = 1 << 20;
   private static final int FILES_PER_STEP = 1024;
@@ -77,12 +77,18 @@ final class Blankings {
       int bytes,
       Function<Conversation, @Nullable BlankingPass> begin,
       Consumer<BlankingPass> then) {
-    if (readings.size() < MOST_WAITING
-        && readings.values().stream().mapToLong(Reading::bytes).sum() < MOST_WAITING_BYTES
-        && readings.putIfAbsent(conversation, new Reading(end, bytes, begin, then)) == null
-        && readings.size() == 1) {
-      background.add(this::check, this::skip);
+    if (wouldRead(conversation)) {
+      readings.put(conversation, new Reading(end, bytes, begin, then));
+      if (readings.size() == 1) {
+        background.add(this::check, this::skip);
+      }
     }
+  }
+
+  boolean wouldRead(String conversation) {
+    return readings.size() < MOST_WAITING
+        && !readings.containsKey(conversation)
+        && readings.values().stream().mapToLong(Reading::bytes).sum() < MOST_WAITING_BYTES;
   }
 
   /** Whether nothing keeps this domain from dropping what the row's mark has erased. */

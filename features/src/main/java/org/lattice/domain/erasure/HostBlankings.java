@@ -70,18 +70,20 @@ final class HostBlankings {
     }
   }
 
+  /** The signed plan is costly, and goes only at the pace of {@link #look}. */
   void receipt(PeerChannel link, String conversation, BlankingReceipt receipt) {
     BlankingRow row = term.erasures().ofMessages(conversation);
     if (!ErasureWords.isReceipt(receipt.getState())) {
       link.blame("sent a malformed receipt of an erasure");
     } else if (row != null
-        && ledger.conversation(conversation).members().domains().contains(link.peer())
-        && link.grants(1)) {
+        && ledger.conversation(conversation).members().domains().contains(link.peer())) {
       if (receipt.getMark() == row.getMark()
           && row.getHeardMap().get(link.peer()) != receipt.getState()) {
         blankings.heard(conversation, row, link.peer(), receipt.getState());
       }
-      term.rounds().afterApplied(() -> notify(link.peer(), conversation));
+      if (receipt.getState() != ErasureState.PENDING) {
+        term.rounds().afterApplied(() -> notify(link.peer(), conversation));
+      }
     }
   }
 

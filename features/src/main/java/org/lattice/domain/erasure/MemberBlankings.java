@@ -30,6 +30,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * the signature from its host. So a host cannot use an erasure to change what a member has checked.
  */
 final class MemberBlankings {
+  /** A small notice costs none, since one person's erasure can bring tens of thousands. */
+  private static final int BYTES_PER_FAVOUR = 16 << 10;
+
   private final ErasureTerm term;
   private final Ledger ledger;
   private final Blankings blankings;
@@ -110,7 +113,7 @@ final class MemberBlankings {
         && copy.version() >= notice.getReadable()
         && !copy.isBorrowed()
         && blankings.mayDrop(id, row.getMark())
-        && link.grants(1)
+        && blankings.wouldRead(id) && link.grants(notice.getSerializedSize() / BYTES_PER_FAVOUR)
         && isSigned(link, notice)) {
       long end = Math.min(row.getMark(), copy.version());
       blankings.read(
