@@ -5,26 +5,12 @@ hold, and another runs the last release until the end. `find-text` decodes every
 
 Tags: long """
 
-from pathlib import Path
-
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, lattice, main, need, release, until, within
+from erasing import SECRET, kinds, move_old_data_away, on_disks, reach, states, traces
+from rig import LAST_RELEASE, LATTICE, Rig, main, release, until
 from shards import allow_splits, split
 from upgrades import restore, upgrade
 
 OLD = release(LAST_RELEASE)
-SECRET = "hunter2-Zq9xWvk"
-
-
-def traces(secret: Path, *places: Path) -> str:
-    code, said = lattice("find-text", "--text-file", secret, *places, check=False)
-    return "" if code == 0 else said
-
-
-def on_disks(domain: Domain, secret: Path) -> str:
-    domain.stop()
-    found = traces(secret, *(node.data for node in domain.nodes))
-    domain.start()
-    return found
 
 
 def story(rig: Rig) -> str | None:
@@ -34,9 +20,10 @@ def story(rig: Rig) -> str | None:
     rig.federate()
     for domain, name in (alpha, "ann"), (beta, "bob"), (gamma, "gil"):
         domain.add(name)
-    secret, before, whole, after = (alpha.folder / name for name in ("secret", "0", "1", "2"))
-    secret.write_text(SECRET)
-    pad = alpha.create("ann", "pad", "bob@beta.test", "gil@gamma.test")
+    before, whole, after = (alpha.folder / name for name in "012")
+    people = [{"address": one, "role": "editor"} for one in ("bob@beta.test", "gil@gamma.test")]
+    pad, creation = "alpha.test/pad", {"name": "pad", "text": SECRET, "participants": people}
+    alpha.ask("ann", "POST", "/conversations", creation, "creation")
     other = alpha.create("ann", "other", "bob@beta.test", "gil@gamma.test")
     path = f"/conversations/{pad}"
     beta.post("bob", pad, f"the password is {SECRET}")
@@ -49,15 +36,16 @@ def story(rig: Rig) -> str | None:
     split(alpha, 1)
     beta.serving().cli("holds", "add", "--person", "bob", "--note", "case 7")
     alpha.serving().cli("backup", before)
-    need("found" in traces(secret, before) and "found" in on_disks(alpha, secret), "no secret")
+    until("it is indexed", lambda: pad in str(alpha.ask("ann", "GET", "/conversations?q=hunter2")))
+    if not {"BLOCK", "FILE_CHUNK"} <= kinds(found := traces(alpha, before)) or not {
+            "BLOCK", "FILE_CHUNK", "log", "index"} <= kinds(found := on_disks(alpha)):
+        return f"before the erasure, the tool finds only {found}"
 
-    def stands(*states: str) -> bool:
-        expected = dict(zip(("alpha.test", "beta.test", "gamma.test"), states))
-        return within(240, lambda: [one["domains"] for one in listed()] == [expected], 0.5)
+    def stands(*expected: str) -> bool:
+        return reach(alpha, "/erasures", **dict(zip(("alpha", "beta", "gamma"), expected)))
 
-    def listed() -> list[dict[str, object]]:
-        code, body = alpha.serving().admin("GET", "/erasures")
-        return list(body) if code == 200 else []
+    def listed() -> dict[str, str]:
+        return states(alpha, "/erasures")
 
     until("the owner is told beforehand", lambda: beta.ask("bob", "GET", f"{path}/erasure")[1].get(
         "domains") == {"alpha.test": "ready", "beta.test": "may_keep", "gamma.test": "unsupported"})
@@ -68,9 +56,11 @@ def story(rig: Rig) -> str | None:
     beta.save("bob", "POST", f"{path}/erasure", {"confirm": pad})
     if not stands("erased", "kept", "unsupported"):
         return f"with a hold and an old member: {listed()}"
+    if (again := alpha.ask("ann", "POST", "/conversations", creation, "creation"))[0] < 400:
+        return f"the repeated creation gets {again}"
     alpha.serving().cli("backup", whole)
     alpha.serving().cli("backup", after, "--since", before)
-    if found := on_disks(alpha, secret) + traces(secret, whole, after):
+    if found := on_disks(alpha) + traces(alpha, whole, after):
         return f"the host says that it has erased: {found}"
     if (got := [alpha.read("ann", pad), beta.read("bob", pad)]) != [404, 404]:
         return f"its people get {got}"
@@ -83,7 +73,7 @@ def story(rig: Rig) -> str | None:
     upgrade(gamma)
     if not stands("erased", "erased", "erased"):
         return f"after the release and the upgrade: {listed()}"
-    if found := on_disks(beta, secret) + on_disks(gamma, secret):
+    if found := on_disks(beta) + on_disks(gamma):
         return f"the members say that they have erased: {found}"
 
     restore(alpha, before, [LATTICE] * 3)
@@ -93,10 +83,8 @@ def story(rig: Rig) -> str | None:
         return f"beside old data: {listed()}"
     until("the scrub names the old data", lambda: "set-aside" in alpha.serving().cli(
         "scrub", "--status", check=False)[1])
-    for node in alpha.nodes:
-        for folder in node.data.glob("set-aside-*"):
-            folder.rename(alpha.folder / f"{node.port}-{folder.name}")
-    if not stands("erased", "erased", "erased") or (found := on_disks(alpha, secret)):
+    move_old_data_away(alpha)
+    if not stands("erased", "erased", "erased") or (found := on_disks(alpha)):
         return f"after the restore: {listed()} {found}"
     texts = alpha.read("ann", other)
     return None if texts == ["first", "the old member goes on"] else f"the other has {texts}"

@@ -7,33 +7,13 @@ Tags: long """
 
 import json
 import signal
-from pathlib import Path
 
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, lattice, main, need, release, until, within
+from erasing import SECRET, kinds, move_old_data_away, on_disks, reach, states, traces, verified
+from rig import LAST_RELEASE, LATTICE, Rig, main, release, until, within
 from shards import allow_splits, split
 from upgrades import restore, upgrade
 
 OLD = release(LAST_RELEASE)
-SECRET = "hunter2-Zq9xWvk"
-
-
-def traces(secret: Path, *places: Path) -> str:
-    code, said = lattice("find-text", "--text-file", secret, *places, check=False)
-    return "" if code == 0 else said
-
-
-def on_disks(domain: Domain, secret: Path) -> str:
-    domain.stop()
-    found = traces(secret, *(node.data for node in domain.nodes))
-    domain.start()
-    return found
-
-
-def verified(domain: Domain, conversation: str) -> str:
-    export = domain.folder / "export"
-    export.unlink(missing_ok=True)
-    domain.serving().cli("export", conversation, export)
-    return lattice("verify", export, "--keys", domain.keys, check=False)[1]
 
 
 def story(rig: Rig) -> str | None:
@@ -44,8 +24,7 @@ def story(rig: Rig) -> str | None:
     rig.federate()
     for domain, name in zip((alpha, beta, gamma, delta, omega), "ann bob gil dee oz".split()):
         domain.add(name)
-    secret, before, whole, after = (alpha.folder / name for name in ("secret", "0", "1", "2"))
-    secret.write_text(SECRET)
+    before, whole, after = (alpha.folder / name for name in "012")
     pad = alpha.create("ann", "pad", "bob@beta.test", "gil@gamma.test", "dee@delta.test")
     path = f"/conversations/{pad}"
     until("bob is invited", lambda: beta.texts("bob", pad) == ["first"])
@@ -65,7 +44,9 @@ def story(rig: Rig) -> str | None:
     upgrade(alpha)
     split(alpha, 0)
     alpha.serving().cli("backup", before)
-    need("found" in traces(secret, before), "no secret")
+    for found in traces(alpha, before), on_disks(alpha), on_disks(gamma):
+        if not {"BLOCK", "FILE_CHUNK"} <= kinds(found):
+            return f"before the erasure, the tool finds only {found}"
 
     erasure = {"confirm": pad, "messages": [pasted["message"]]}
     refused = beta.ask("bob", "POST", f"{path}/erasure/messages", erasure)[1]
@@ -82,30 +63,26 @@ def story(rig: Rig) -> str | None:
         return f"without confirmation: {said}"
     beta.serving().cli("erase-messages", "--person", "bob", "--yes")
 
-    def listed() -> dict[str, str]:
-        code, body = alpha.serving().admin("GET", "/erasures/messages")
-        return dict(body[0]["domains"]) if code == 200 and body else {}
-
-    def stands(**states: str) -> bool:
-        expected = {f"{name}.test": state for name, state in states.items()}
-        return within(300, lambda: expected.items() <= listed().items(), 0.5)
-
-    if not stands(alpha="pending", beta="erased", gamma="unsupported", delta="pending"):
-        return f"while a member is away: {listed()}"
+    if not reach(alpha, alpha="pending", beta="erased", gamma="unsupported", delta="pending"):
+        return f"while a member is away: {states(alpha)}"
     down = alpha.nodes[2]
     down.stop(signal.SIGKILL)
+    split(alpha, 1)
     delta.start()
-    if not stands(alpha="erasing", delta="kept") or within(10, lambda: listed().get(
-            "alpha.test") == "erased"):
-        return f"with a hold, and a node down: {listed()}"
+    if not reach(alpha, alpha="erasing", delta="kept") or within(
+            10, lambda: states(alpha).get("alpha") == "erased"):
+        return f"with a hold, and a node down: {states(alpha)}"
     down.start()
-    if not stands(alpha="erased"):
-        return f"once the node is back: {listed()}"
+    until("it serves, and so scrubs", down.ready)
+    down.stop(signal.SIGKILL)
+    down.start()
+    if not reach(alpha, alpha="erased"):
+        return f"once the node is back: {states(alpha)}"
     if (again := paste())[0] != 201 or again[1]["version"] != pasted["version"]:
         return f"the repeated post gets {again}"
     alpha.serving().cli("backup", whole)
     alpha.serving().cli("backup", after, "--since", before)
-    if found := on_disks(alpha, secret) + on_disks(beta, secret) + traces(secret, whole, after):
+    if found := on_disks(alpha) + on_disks(beta) + traces(alpha, whole, after):
         return f"they say that they have erased: {found}"
     played = str(alpha.ask("ann", "GET", f"{path}/changes?after=0"))
     if SECRET in played or "evidence" not in played or "*" * len(SECRET) not in played:
@@ -120,10 +97,12 @@ def story(rig: Rig) -> str | None:
     if not omega.ask("oz", "GET", path)[1]["copy"].get("hostsWordThrough"):
         return "the newcomer is not told what rests on the host's word"
     delta.serving().cli("holds", "release", "--person", "dee")
+    if stopped := gamma.serving().status()["stopped"]:
+        return f"the old member takes the blank history for another: {stopped}"
     upgrade(gamma)
-    if not stands(gamma="erased", delta="erased", omega="erased"):
-        return f"after the release and the upgrade: {listed()}"
-    if found := "".join(on_disks(domain, secret) for domain in (gamma, delta, omega)):
+    if not reach(alpha, gamma="erased", delta="erased", omega="erased"):
+        return f"after the release and the upgrade: {states(alpha)}"
+    if found := "".join(on_disks(domain) for domain in (gamma, delta, omega)):
         return f"the others say that they have erased: {found}"
 
     lines = [json.loads(line) for line in delta.nodes[0].log().splitlines()
@@ -134,13 +113,11 @@ def story(rig: Rig) -> str | None:
         return f"the audit log has {events}"
 
     restore(alpha, before, [LATTICE] * 3)
-    for node in alpha.nodes:
-        for folder in node.data.glob("set-aside-*"):
-            folder.rename(alpha.folder / f"{node.port}-{folder.name}")
+    move_old_data_away(alpha)
     beta.post("bob", pad, "after the restore")
-    states = dict.fromkeys("alpha beta gamma delta omega".split(), "erased")
-    if not stands(**states) or (found := on_disks(alpha, secret)):
-        return f"after the restore: {listed()} {found}"
+    everyone = dict.fromkeys("alpha beta gamma delta omega".split(), "erased")
+    if not reach(alpha, **everyone) or (found := on_disks(alpha)):
+        return f"after the restore: {states(alpha)} {found}"
     for domain in alpha, beta, gamma, delta, omega:
         if "is intact" not in (said := verified(domain, pad)) or "Host's word" not in said:
             return f"{domain.name}'s export: {said}"

@@ -113,7 +113,8 @@ final class MemberBlankings {
         && copy.version() >= notice.getReadable()
         && !copy.isBorrowed()
         && blankings.mayDrop(id, row.getMark())
-        && blankings.wouldRead(id) && link.grants(notice.getSerializedSize() / BYTES_PER_FAVOUR)
+        && blankings.wouldRead(id)
+        && link.grants(notice.getSerializedSize() / BYTES_PER_FAVOUR)
         && isSigned(link, notice)) {
       long end = Math.min(row.getMark(), copy.version());
       blankings.read(

@@ -1,6 +1,5 @@
 package org.lattice.simulation.random;
 
-import org.lattice.domain.erasure.Scrubs;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +26,7 @@ import org.lattice.document.Names;
 import org.lattice.document.Role;
 import org.lattice.domain.Domain;
 import org.lattice.domain.admin.Records;
+import org.lattice.domain.erasure.Scrubs;
 import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
@@ -173,7 +173,9 @@ final class ErasureRunTest {
           ask(() -> new Records(federation.domain(name).leader().domain()).scrubs());
       if (last.finished() == last.begun()
           && ids.stream()
-              .map(id -> ask(() -> holder(name, id).read(it -> it.ledger().erasures().wantedScrub())))
+              .map(
+                  id ->
+                      ask(() -> holder(name, id).read(it -> it.ledger().erasures().wantedScrub())))
               .anyMatch(wanted -> wanted > last.begun())) {
         operate(name, Records::scrub);
       }
@@ -216,7 +218,8 @@ final class ErasureRunTest {
     private boolean has(String name, String id) {
       History history = world.checker().history(id);
       ByteString content = ask(() -> holder(name, id).inspector().read(id, Conversation::content));
-      return (history.isEnded() && (mayBeLost(id) || world.checker().restores(name) > 0) ? !content.isEmpty()
+      return (history.isEnded() && (mayBeLost(id) || world.checker().restores(name) > 0)
+              ? !content.isEmpty()
               : content.equals(history.contentAt(history.head())))
           && ask(() -> holder(name, id).inspector().history(id, 0, 1))
               .getFirst()

@@ -1,0 +1,87 @@
+"""A host rewrites what others wrote as it erases, and a member takes that or shows it as genuine.
+
+The host runs a build whose blank history has exclamation marks for all text. Beta has the true
+history, and is under a hold at first, so that the host need not wait for it. Omega comes later.
+
+Tags: long """
+
+import io
+import os
+import shutil
+import subprocess
+import zipfile
+from pathlib import Path
+
+from erasing import SECRET, reach, states, verified
+from rig import LATTICE, Rig, main, need, within
+
+BLANKS = "org/lattice/document/Blanks"
+CHANGES = {" when erased.test(edit.message())": "", '"*".repeat': '"!".repeat'}
+
+
+def forger(folder: Path) -> str:
+    """The launcher of a copy of this build, with those changes."""
+    shutil.copytree(Path(LATTICE).resolve().parent.parent, folder)
+    source = Path(f"document/src/main/java/{BLANKS}.java").read_text()
+    for honest, forged in CHANGES.items():
+        need(honest in source, f"Blanks no longer has {honest}")
+        source = source.replace(honest, forged)
+    (folder / "Blanks.java").write_text(source)
+    tools = os.environ["JAVA_HOME"] + "/bin/" if "JAVA_HOME" in os.environ else ""
+    subprocess.run([tools + "javac", "-cp", "lib/*", "-d", "forged", "Blanks.java"], cwd=folder,
+                   check=True)
+    jar = next(jar for jar in folder.glob("lib/lattice-*.jar")
+               if zipfile.Path(jar, f"{BLANKS}.class").exists())
+    subprocess.run([tools + "jar", "--update", "--file", jar, "-C", "forged", "."], cwd=folder,
+                   check=True)
+    return str(folder / "bin/lattice")
+
+
+def story(rig: Rig) -> str | None:
+    alpha = rig.domain("alpha.test", 1, forger(rig.folder / "forger"))
+    beta, omega = rig.domain("beta.test", 1), rig.domain("omega.test", 1)
+    rig.federate()
+    for domain, name in (alpha, "ann"), (beta, "bob"), (omega, "oz"):
+        domain.add(name)
+    pad = alpha.create("ann", "pad", "bob@beta.test")
+    path = f"/conversations/{pad}"
+    secret = alpha.post("ann", pad, SECRET)["message"]
+    beta.post("bob", pad, "I object")
+    beta.serving().cli("holds", "add", "--conversation", pad)
+    alpha.save("ann", "POST", f"{path}/erasure/messages", {"confirm": pad, "messages": [secret]})
+    need(reach(alpha, alpha="erased", beta="kept"), f"the forger does not erase: {states(alpha)}")
+
+    beta.serving().cli("holds", "release", "--conversation", pad)
+    if not within(90, lambda: "signed another blank history" in str(beta.serving().status())):
+        return f"the member's operator is not told: {beta.serving().status()}"
+    beta.serving().cli("scrub")
+    record = beta.serving().admin("GET", f"/record?conversation={pad}")[1]
+    if "I object" not in str(record) or SECRET not in str(record) or "hosts_word_through" in record:
+        return f"the member now has {record}"
+    if "is intact" not in (said := verified(beta, pad)) or "Host's word" in said:
+        return f"the member's export: {said}"
+
+    alpha.save("ann", "PUT", f"{path}/participants/oz@omega.test", {"role": "editor"})
+    read = omega.save("oz", "GET", path)
+    need("!!!!!!!!" in str(read), f"the newcomer gets no forgery: {read}")
+
+    def export(form: str) -> bytes:
+        return bytes(omega.save("oz", "GET", f"{path}/export?format={form}"))
+
+    with zipfile.ZipFile(io.BytesIO(export("zip"))) as archive:
+        zipped = b"".join(map(archive.read, archive.namelist()))
+    shown = {
+        "a read": "hostsWordThrough" in read["copy"],
+        "the inbox": "hostsWordThrough" in str(omega.save("oz", "GET", "/conversations")),
+        "the changes": "hostsWordThrough" in omega.save("oz", "GET", f"{path}/changes")["copy"],
+        "markdown": b"Only its host vouches" in export("markdown"),
+        "html": b"Only its host vouches" in export("html"),
+        "zip": b"Only its host vouches" in zipped,
+        "verify": "Host's word" in verified(omega, pad),
+        "discovery": "hosts_word_through" in omega.serving().admin(
+            "GET", f"/record?conversation={pad}")[1]}
+    silent = [place for place, says in shown.items() if not says]
+    return f"the forgery passes for genuine in {silent}" if silent else None
+
+
+main(story)
