@@ -40,11 +40,13 @@ import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
+import org.lattice.document.Span;
 import org.lattice.document.WriterId;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.program.Change;
 import org.lattice.domain.program.FileAccess;
 import org.lattice.domain.program.Inbox;
 import org.lattice.domain.proto.BackupProto.Moment;
@@ -355,6 +357,23 @@ final class MessageErasureTest extends ErasureStory {
     federation.domain(D).restore(backup, SimulatedDomain.NODES);
     federation.runFor(ofMinutes(3));
     assertThat(traces(D)).isEmpty();
+  }
+
+  @Test
+  void aFileThatIsErasedOnItsWayIsNotKept() {
+    Sharing pad = new Sharing(federation, PAD);
+    String digest = pad.upload(ALICE, Sharing.noise(8 << 20));
+    Span file = new Span("\uFFFC", Attributes.of("file", digest));
+    var _ =
+        await(write(ALICE, "file").apply(PAD, new Change.Plain(Change.post(9, 0, List.of(file)))));
+    hold(A, PAD);
+    federation.await("it crosses", () -> pad.rows(CAROL, Keys.FILE_CHUNK) > 0);
+
+    erase(ALICE, ids(pasted, TYPED, 9));
+    awaitStates(KEPT, ERASED, ERASED);
+    federation.runFor(ofMinutes(3));
+
+    assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
   }
 
   @Test

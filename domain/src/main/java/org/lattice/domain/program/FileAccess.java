@@ -57,7 +57,7 @@ public final class FileAccess {
                       checkSize(taken.addAndGet(piece.size()));
                       return piece;
                     });
-    var terms = new Upload.Terms(conversation, address, name, size, null);
+    var terms = new Upload.Terms(conversation, address, name, size, null, false);
     return checkEditor()
         .thenRun(() -> checkSize(size))
         .thenCompose(_ -> call(services -> services.files().upload(terms, bounded)));

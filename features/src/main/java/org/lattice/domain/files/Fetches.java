@@ -355,7 +355,12 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     String payer = inherited || own ? author : domain;
     var terms =
         new Upload.Terms(
-            search.id.conversation(), payer, search.due.getName(), size, search.id.digest());
+            search.id.conversation(),
+            payer,
+            search.due.getName(),
+            size,
+            search.id.digest(),
+            search.due.getVersion() > 0);
     return Upload.run(parts.loop(), files, terms, source);
   }
 

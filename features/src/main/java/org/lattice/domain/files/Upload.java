@@ -1,6 +1,7 @@
 package org.lattice.domain.files;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -42,9 +43,15 @@ public final class Upload {
    * @param payer the address or the domain whose quota it counts against
    * @param size what it is said to have, or 0
    * @param digest what it must have, if that is known
+   * @param due whether it is wanted only while it is due, which an erasure ends
    */
   public record Terms(
-      String conversation, String payer, String name, long size, @Nullable String digest) {}
+      String conversation,
+      String payer,
+      String name,
+      long size,
+      @Nullable String digest,
+      boolean due) {}
 
   /** A file that is on two disks. */
   public record Kept(String digest, long size) {}
@@ -122,7 +129,7 @@ public final class Upload {
     rows.add(after);
     then(
         files.write(
-            terms.conversation(), rows, List.of(progress(written), Stored.delete(endedKey()))),
+            terms.conversation(), rows, whileWanted(progress(written), Stored.delete(endedKey()))),
         _ -> {
           requireStored(after);
           written += WRITE_BYTES;
@@ -151,9 +158,23 @@ public final class Upload {
     rows.add(Stored.put(endedKey(), ByteString.EMPTY));
     rows.add(Stored.delete(Keys.FILE_DUE.of(terms.conversation(), digest)));
     rows.add(progress(0));
-    List<Row> expected = List.of(progress(written), Stored.delete(key));
+    List<Row> expected = whileWanted(progress(written), Stored.delete(key));
     Charge charge = new Charge(loop, files, terms.conversation(), terms.payer(), kept.size());
     then(charge.write(rows, expected), _ -> finish(digest));
+  }
+
+  /** What a write expects. */
+  private List<Row> whileWanted(Row... rows) {
+    List<Row> expected = new ArrayList<>(List.of(rows));
+    if (terms.due()) {
+      Row due =
+          files.asStored(Keys.FILE_DUE.of(terms.conversation(), requireNonNull(terms.digest())));
+      if (!due.hasValue()) {
+        throw new UnavailableException("the file is no longer due");
+      }
+      expected.add(due);
+    }
+    return expected;
   }
 
   private byte[] endedKey() {
