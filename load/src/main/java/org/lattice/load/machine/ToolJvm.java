@@ -91,6 +91,7 @@ final class ToolJvm {
 
   private static double participantsHeld(Plan plan) {
     return plan.conversations().stream()
+        .filter(conversation -> !conversation.set().throughGroups())
         .mapToDouble(conversation -> Math.pow(plan.clientsOf(conversation).size(), 2))
         .sum();
   }

@@ -37,7 +37,8 @@ public record Cuts(@Nullable Integer phases, @Nullable Double seconds, @Nullable
         set.host(),
         set.skew(),
         set.chars(),
-        history == null ? set.history() : Math.min(history, set.history()));
+        history == null ? set.history() : Math.min(history, set.history()),
+        set.throughGroups());
   }
 
   /** A group that would start in a phase that is not played has no clients. */

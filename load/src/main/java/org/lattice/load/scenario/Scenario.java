@@ -86,7 +86,8 @@ public record Scenario(
       @Nullable Integer host,
       double skew,
       int chars,
-      int history) {}
+      int history,
+      boolean throughGroups) {}
 
   /**
    * Clients that behave alike.

@@ -155,7 +155,8 @@ public final class ScenarioReader {
         host,
         fields.number("skew", 0),
         fields.integer("chars", 0, 1000),
-        fields.integer("history", 0, 0));
+        fields.integer("history", 0, 0),
+        fields.flag("through_groups"));
   }
 
   private Group group(Fields fields) {

@@ -18,6 +18,7 @@ import org.lattice.client.Client;
 import org.lattice.client.ClientTransport;
 import org.lattice.client.Credentials;
 import org.lattice.client.net.WebSocketTransport;
+import org.lattice.document.Group;
 import org.lattice.load.fleet.RunFolder;
 import org.lattice.load.fleet.Seating;
 import org.lattice.load.plan.Naming;
@@ -122,6 +123,15 @@ final class Federation {
           } else {
             node.putAccounts(accounts);
           }
+          return true;
+        });
+  }
+
+  void letAddEveryone(int domain, List<String> inviters) throws IOException {
+    onAnyNode(
+        domain,
+        node -> {
+          node.publishGroup(Group.ALL, null, inviters);
           return true;
         });
   }

@@ -8,6 +8,10 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
+import org.lattice.document.LevelWish;
+import org.lattice.document.Levels;
+import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.load.plan.Actions;
 import org.lattice.load.plan.Characters;
@@ -46,7 +50,7 @@ final class FillTask implements ConversationListener {
     this.connection = connection;
     this.done = done;
     plan = connection.thread().context.plan();
-    stepsLeft = order instanceof Fill fill ? fill.deltas() : 1;
+    stepsLeft = order instanceof Fill fill ? fill.deltas() : stepsToCreate(order.conversation());
     conversation =
         switch (order) {
           case Create(ConversationPlan planned, int viewer) ->
@@ -62,17 +66,35 @@ final class FillTask implements ConversationListener {
     var _ = new FillTask(order, connection, done);
   }
 
+  /** No creation can name a group. */
+  static int stepsToCreate(ConversationPlan planned) {
+    return planned.set().throughGroups() ? 2 : 1;
+  }
+
   private void firstContents(Editor editor) {
     ConversationPlan planned = order.conversation();
     planned.members().stream()
         .skip(1)
         .forEach(domain -> editor.setParticipant(Naming.address(domain, 0), Role.EDITOR));
-    for (ClientPlan client : plan.clientsOf(planned)) {
-      editor.setParticipant(client.address(), Role.EDITOR);
+    if (planned.set().throughGroups()) {
+      // Without waiting until the host has heard from every member.
+      Op.SetAttribute wish = new LevelWish(Levels.SECOND, true).op();
+      editor.setAttribute(wish.key(), wish.value());
+      step = () -> conversation.edit(this::addGroups);
+    } else {
+      for (ClientPlan client : plan.clientsOf(planned)) {
+        editor.setParticipant(client.address(), Role.EDITOR);
+      }
     }
     long message = connection.session().client().newId();
     var text = new Characters(plan.scenario().seed(), planned.stream(), Typing.DEFAULT_ALPHABET);
     editor.addMessage(message, 0).insert(message, 0, text.next(planned.set().chars()));
+  }
+
+  private void addGroups(Editor editor) {
+    for (int domain : order.conversation().members().toArray()) {
+      editor.setParticipant(Group.all(Naming.domain(domain)), Role.EDITOR);
+    }
   }
 
   @Override

@@ -44,7 +44,7 @@ public final class Filling {
     run(
         "conversations to create",
         tasks,
-        tasks.size(),
+        tasks.stream().map(FillTask.Order::conversation).mapToInt(FillTask::stepsToCreate).sum(),
         count -> Math.clamp(count / CONVERSATIONS_PER_CREATOR, 4, MOST_CREATORS));
   }
 

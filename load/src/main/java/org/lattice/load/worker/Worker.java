@@ -159,15 +159,25 @@ final class Worker implements Part {
 
   private void createAccounts() throws IOException, InterruptedException {
     var guests = Guests.of(context.plan());
+    List<String> inviters =
+        context.plan().conversations().stream()
+            .filter(one -> one.set().throughGroups())
+            .map(one -> Naming.domain(one.host()))
+            .distinct()
+            .toList();
     Parallel.forEach(
         IntStream.range(0, scenario.domains().count())
             .filter(context.share()::tends)
             .boxed()
             .toList(),
-        domain ->
-            context
-                .federation()
-                .createAccounts(domain, context.plan().accounts(domain), guests.get(domain)));
+        domain -> {
+          context
+              .federation()
+              .createAccounts(domain, context.plan().accounts(domain), guests.get(domain));
+          if (!inviters.isEmpty()) {
+            context.federation().letAddEveryone(domain, inviters);
+          }
+        });
   }
 
   /** The domains that this worker splits, or adds nodes to. */
