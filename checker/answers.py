@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from math import inf
 
-from checker.delta import Writer, domain_of, is_server, parse_delta
+from checker.delta import Writer, domain_of, is_group, is_server, parse_delta
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.outages import Outages
@@ -145,7 +145,9 @@ class Answers:
         return number <= self._history.last_number(writer) or self._is_refused(writer, number)
 
     def _is_true(self, statement: Json) -> bool:
-        """Recorded runs make each account before they invite it, and all domains federate."""
+        """Recorded runs invite only what exists and lets them, and all domains federate."""
+        if is_group(statement["address"]):
+            return statement["standing"] in ("PRESENT", "OUTDATED")
         if statement["standing"] == "DISABLED":
             return statement["address"] in self._tokens.disabled
         return (
@@ -155,11 +157,12 @@ class Answers:
     def _check_authors(self, by_programs: set[int]) -> None:
         for version, delta in enumerate(self._history.deltas, 1):
             sent = self._submissions.get((delta.writer, delta.number))
+            statements = (op["set_standing"] for op in delta.ops if "set_standing" in op)
             self._expect(
                 Promise.AUTHENTIC,
                 version in by_programs
                 or is_server(delta.writer.author)
-                and all(self._is_true(op["set_standing"]) for op in delta.ops)
+                and all(map(self._is_true, statements))
                 or sent is not None
                 and sent.data == delta.data
                 and sent.first.address == delta.writer.author,

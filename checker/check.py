@@ -25,6 +25,7 @@ from checker.recording import (
     scatter,
     slices,
 )
+from checker.rights import Directories, Rights
 from checker.sessions import Sessions, Tokens
 from checker.states import States, shown_versions
 from checker.views import Views
@@ -39,6 +40,7 @@ class _Run(NamedTuple):
     outages: Outages
     tokens: Tokens
     waits: Waits
+    directories: Directories
 
 
 def check_recording(folder: Path, jobs: int, limits_s: dict[str, float]) -> Findings:
@@ -65,7 +67,8 @@ def check_recording(folder: Path, jobs: int, limits_s: dict[str, float]) -> Find
                     connections[event["client"]].append(offset)
         buckets = sorted(Path(scratch).iterdir(), key=_size, reverse=True)
         outages = Outages(faults, phases)
-        run = _Run(outages, sessions.tokens, Waits(phases, outages, limits_s))
+        directories = Directories(read_all(folder, "members-*.jsonl"))
+        run = _Run(outages, sessions.tokens, Waits(phases, outages, limits_s), directories)
         check = partial(_check_bucket, connections, run)
         for result in pool.map(check, buckets):
             findings.add(result)
@@ -101,7 +104,8 @@ def _check_conversation(record: Record, run: _Run, findings: Findings) -> None:
         check_copies(record, history, findings)
         by_programs = Programs(history, record.events, findings).check()
         Answers(history, run.outages, run.tokens, findings).check(record.events, by_programs)
-        Views(history, record.events, findings).check()
+        rights = Rights(history, run.directories)
+        Views(history, rights, record.events, findings).check()
         States(history, record.events, findings).check()
-        Inboxes(history, record.events, findings).check()
+        Inboxes(history, rights, record.events, findings).check()
         run.waits.check(history, record.events, findings)

@@ -80,11 +80,14 @@ class Document:
 
     def most_role(self, person: str) -> str | None:
         """Their own, or else the highest of their domain's groups, whose members only it knows."""
-        if person in self.participants or f"!ban.{person}" in dict(self._attributes):
+        if person in self.participants or self.is_banned(person):
             return self.participants.get(person)
         roles = [role for who, role in self.participants.items()
                  if is_group(who) and domain_of(who) == domain_of(person)]
         return max(roles, key=_RANKS.index) if roles else None
+
+    def is_banned(self, person: str) -> bool:
+        return f"!ban.{person}" in dict(self._attributes)
 
     def content(self) -> bytes:
         people = [{"address": who, "role": role} for who, role in sorted(self.participants.items())]

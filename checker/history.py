@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable
 from hashlib import sha256
 
-from checker.delta import Delta, Writer, domain_of, host_of, parse_delta
+from checker.delta import Delta, Writer, domain_of, host_of, is_group, parse_delta
 from checker.document import Document, Reading, RefusedError
 from checker.findings import Findings, Promise
 from checker.wire import Json, MalformedError, decode
@@ -27,6 +27,7 @@ class History:
         self.changes: list[Json] = []  # As an Update carries them.
         self.content_hashes: dict[int, bytes] = {}
         self.readings: dict[int, Reading] = {}
+        self.groups: set[str] = set()  # All that ever took part.
         self._edited: dict[int, int] = {}  # Each message's last version.
         self._findings = findings
         self._document = Document(self.host)
@@ -35,6 +36,7 @@ class History:
         self._versions: dict[Writer, list[int]] = {}
         # For each address, the versions at which it joined, left, joined again, and so on.
         self._moves: dict[str, list[int]] = defaultdict(list)
+        self._bans: dict[str, list[int]] = defaultdict(list)  # The same for being banned.
 
     @property
     def version(self) -> int:
@@ -86,10 +88,18 @@ class History:
     def removed_after(self, address: str, version: int) -> bool:
         return any(removal > version for removal in self._moves.get(address, [])[1::2])
 
-    def next_addition(self, address: str, version: int) -> Delta | None:
-        """The first delta after `version` that makes the address a participant."""
-        additions = self._moves.get(address, [])[::2]
-        return next((self.deltas[added - 1] for added in additions if added > version), None)
+    def is_banned(self, address: str, version: int) -> bool:
+        return bisect_right(self._bans.get(address, ()), version) % 2 == 1
+
+    def banned_from(self, address: str, version: int) -> bool:
+        """Whether it is banned at that version or any later one."""
+        later = any(change > version for change in self._bans.get(address, ()))
+        return later or self.is_banned(address, version)
+
+    def changes_of(self, addresses: Iterable[str], after: int) -> list[int]:
+        """The later versions at which any of them comes, goes, is banned or is let back."""
+        every = (self._moves.get(each, []) + self._bans.get(each, []) for each in addresses)
+        return sorted({version for versions in every for version in versions if version > after})
 
     def members(self) -> set[str]:
         return {domain_of(address) for address in self._document.participants}
@@ -170,3 +180,10 @@ class History:
             present = address in self._document.participants
             if address and present != self.is_participant(address, self.version):
                 self._moves[address].append(self.version)
+                if is_group(address):
+                    self.groups.add(address)
+            key = op.get("set_attribute", {}).get("key", "")
+            if key.startswith("!ban."):
+                person = key.removeprefix("!ban.")
+                if self._document.is_banned(person) != self.is_banned(person, self.version):
+                    self._bans[person].append(self.version)

@@ -9,14 +9,18 @@ from checker.document import Reading
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.recording import Event
+from checker.rights import Rights
 from checker.states import shown_versions
 from checker.views import Floor
 from checker.wire import Json
 
 
 class Inboxes:
-    def __init__(self, history: History, events: list[Event], findings: Findings) -> None:
+    def __init__(
+        self, history: History, rights: Rights, events: list[Event], findings: Findings
+    ) -> None:
         self._history = history
+        self._rights = rights
         self._listings = [event for event in events if event.kind == "http_listing"]
         self._expect = findings.expect
         self._shown: dict[str, list[tuple[int, int]]] = defaultdict(list)
@@ -46,7 +50,9 @@ class Inboxes:
                 problem = f"version {least} had been shown on this domain"
                 self._expect(Promise.NEVER_BACK, entry["version"] >= least, event, problem)
                 reading = self._history.readings.get(entry["version"])
-                allowed = reading is not None and event.address in reading.participants
+                allowed = reading is not None and self._rights.may_admit(
+                    event.address, entry["version"], event.body["asked_us"], event.time_us
+                )
                 if self._expect(Promise.ACCESS, allowed, event, "it is an outsider's") and reading:
                     self._entry(event, entry, reading)
                     self._mark(event, entry["readVersion"])
@@ -58,13 +64,12 @@ class Inboxes:
         history, address = self._history, event.address
         if address in self._leavers:
             return
-        belongs = history.is_participant(address, least) and not history.removed_after(
-            address, least
-        )
+        through = self._rights.lasting(address, least, event.body["asked_us"], event.time_us)
+        belongs = any(not each.startswith("_open@") for each in through)
         if not words:
             self._expect(Promise.TRUE_INBOX, not belongs, event, "the walk left it out")
             return
-        texts = [address, *history.texts_unchanged_since(least)]
+        texts = [*through, *history.texts_unchanged_since(least)]
         missed = belongs and _words_in(words, texts) == words
         self._expect(Promise.TRUE_SEARCH, not missed, event, "the search missed it")
 
@@ -83,7 +88,7 @@ class Inboxes:
             "title": reading.title,
             "participantCount": len(reading.participants),
             "unread": unread,
-            "invited": mark == 0 and not own,
+            "invited": mark == 0 and not own and address in reading.participants,
         }
         for name, value in true.items():
             problem = f"the history gives another {name} at version {entry['version']}"

@@ -5,11 +5,13 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import accumulate
+from math import inf
 
 from checker.delta import Writer, domain_of, parse_delta
 from checker.findings import Findings, Promise
 from checker.history import History
 from checker.recording import CLOCK_SLACK_US, Event
+from checker.rights import Rights
 from checker.wire import Json
 
 
@@ -38,16 +40,23 @@ class _View:
 class Views:
     """Of one conversation."""
 
-    def __init__(self, history: History, events: list[Event], findings: Findings) -> None:
+    def __init__(
+        self, history: History, rights: Rights, events: list[Event], findings: Findings
+    ) -> None:
         self._history = history
+        self._rights = rights
         self._events = events
         self._findings = findings
         self._expect = findings.expect
         self._views: dict[tuple[str, int], _View] = defaultdict(_View)
         self._shown: dict[str, int] = defaultdict(int)  # To each client, on any connection.
         told: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        self._sent_us: dict[bytes, int] = {}  # When each delta was first submitted.
         for event in events:
-            if event.kind in ("snapshot", "update", "leap", "saved"):
+            if event.kind == "submit":
+                data = event.bytes_of("delta")
+                self._sent_us[data] = min(event.time_us, self._sent_us.get(data, event.time_us))
+            elif event.kind in ("snapshot", "update", "leap", "saved"):
                 told[domain_of(event.address)].append((event.time_us, event.version))
         self._floors = {domain: Floor(pairs) for domain, pairs in told.items()}
 
@@ -84,7 +93,8 @@ class Views:
     def _snapshot(self, event: Event, view: _View) -> None:
         self._check_hash(event)
         self._check_content(event, sha256(event.bytes_of("content")).digest())
-        allowed = self._history.is_participant(event.address, event.version)
+        from_us = self._not_before_us(view, event.version)
+        allowed = self._rights.may_admit(event.address, event.version, from_us, event.time_us)
         self._expect(Promise.ACCESS, allowed, event, "shown to someone who is not a participant")
         loads = [each for each in view.opens if "hash" not in each.body]
         if asked := self._answered(event, view, loads):
@@ -143,24 +153,26 @@ class Views:
         self._follow(event, view, after)
 
     def _follow(self, event: Event, view: _View, start: int) -> None:
-        allowed = all(self._may_follow(event, version) for version in range(start, event.version))
+        allowed = all(self._may_follow(event, view, at) for at in range(start, event.version))
         self._expect(Promise.ACCESS, allowed, event, "it goes past its reader's removal")
         self._advance(event, view)
 
-    def _may_follow(self, event: Event, version: int) -> bool:
+    def _may_follow(self, event: Event, view: _View, version: int) -> bool:
         """Whether the reader could, at the event's time, be shown the entry after `version`."""
-        if self._history.is_participant(
-            event.address, max(version, 1)
-        ):  # A creator sees the first.
+        period = self._not_before_us(view, version + 1), event.time_us
+        # A creator sees the first.
+        if self._rights.may_admit(event.address, max(version, 1), *period):
             return True
-        # A recording does not show when a delta was committed, but it cannot precede its sending.
-        addition = self._history.next_addition(event.address, version)
-        return addition is not None and any(
-            each.kind == "submit"
-            and each.time_us < event.time_us + CLOCK_SLACK_US
-            and each.bytes_of("delta") == addition.data
-            for each in self._events
-        )
+        again = self._rights.next_admission(event.address, version, *period)
+        return again > 0 and (self._first_sent_us(again) or inf) < event.time_us + CLOCK_SLACK_US
+
+    def _not_before_us(self, view: _View, version: int) -> int:
+        return max(view.opened_us, self._first_sent_us(version))
+
+    def _first_sent_us(self, version: int) -> int:
+        """A recording does not show when a delta was committed, but it cannot precede this."""
+        deltas = self._history.deltas
+        return self._sent_us.get(deltas[version - 1].data, 0) if 0 < version <= len(deltas) else 0
 
     def _advance(self, event: Event, view: _View) -> None:
         view.version = event.version
@@ -172,12 +184,13 @@ class Views:
         match event.body.get("cause"):
             case "REMOVED":
                 since = asked.version if asked else (view.version or 0) - 1
-                true = history.removed_after(address, since)
+                lapsed = not self._rights.lasting(address, since, view.opened_us, event.time_us)
+                by_groups = self._rights.has_groups_for(address)
+                true = lapsed if by_groups else history.removed_after(address, since)
             case "NOT_FOUND" if asked:
                 # The server asks the host first, so what any domain knew counts.
                 known = max((it.before(asked.time_us) for it in self._floors.values()), default=0)
-                absent = not history.is_participant(address, known)
-                true = absent or history.removed_after(address, known)
+                true = not self._rights.lasting(address, known, asked.time_us, event.time_us)
             case "DIVERGED" if asked:
                 true = history.hash_at(asked.version) != asked.bytes_of("hash")
             case cause:
@@ -212,10 +225,10 @@ class Views:
         )
         self._expect(Promise.TRUE_NOTICES, true, event, "stopped, or names an unknown version")
 
-    def _document(self, event: Event, _: _View) -> None:
+    def _document(self, event: Event, view: _View) -> None:
         self._check_content(event, event.bytes_of("content_hash"))
         last = self._history.version
-        if self._history.is_participant(event.address, last):
+        if self._rights.lasting(event.address, last, view.opened_us, event.time_us):
             caught_up = event.version == last == self._shown[event.client]
             self._expect(Promise.CATCHES_UP, caught_up, event, f"the history ends at {last}")
 

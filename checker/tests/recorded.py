@@ -12,7 +12,8 @@ from checker.check import check_recording
 from checker.findings import Findings, Promise
 from checker.wire import Json, decode, encode
 
-FILES = {"head": "histories-0", "entries": "histories-0", "fault": "faults-0", "phase": "phases"}
+FILES = {"head": "histories-0", "entries": "histories-0", "fault": "faults-0", "phase": "phases",
+         "member": "members-0"}
 OF_SESSIONS = {Promise.TOKENS_END, Promise.PASSWORD_CHANGES, Promise.TRUE_MOVES}
 OF_INBOXES = {Promise.TRUE_INBOX, Promise.TRUE_SEARCH}
 OTHER_HASH = b64encode(bytes(32)).decode()
