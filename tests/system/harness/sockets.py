@@ -33,7 +33,7 @@ class Writer:
 class Socket:
     """A WebSocket that has been welcomed."""
 
-    def __init__(self, node: Node, token: str) -> None:
+    def __init__(self, node: Node, token: str, level: int = 0) -> None:
         self.link = socket.create_connection(("127.0.0.1", node.port), 20)
         self.unread = b""
         self.heard: list[Json] = []
@@ -44,7 +44,7 @@ class Socket:
         while b"\r\n\r\n" not in self.unread:
             self.fill()
         self.unread = self.unread.split(b"\r\n\r\n", 1)[1]
-        self.send({"hello": {"protocol": 1, "token": token}})
+        self.send({"hello": {"protocol": 1, "token": token, "level": level}})
         need(self.expect("welcome", 20), "no Welcome")
 
     def send(self, *messages: Json) -> None:

@@ -8,25 +8,12 @@ member continues the conversation with its group and its ban.
 Tags: quick
 """
 
-from typing import Any
-
 from access import give, remove, roles
-from rig import LAST_RELEASE, Domain, Rig, call, each, main, need, release, steadily, within
+from rig import LAST_RELEASE, Rig, each, main, need, release, within
 from shards import allow_splits, split
+from teams import Team, listed
 
 SRE = "_g.sre@beta.test"
-
-
-def scim(domain: Domain, method: str, path: str, body: object) -> Any:
-    node = domain.nodes[0]
-    code, answer = steadily(lambda: call(node.port, method, "/scim/v2" + path, node.secret, body))
-    need(code in (200, 201, 204), f"{path}: {code} {answer}")
-    return answer
-
-
-def listed(domain: Domain, user: str, query: str = "") -> list[str]:
-    page = domain.save(user, "GET", "/conversations" + query)
-    return [entry["id"] for entry in page["conversations"]]
 
 
 def story(rig: Rig) -> str | None:
@@ -36,17 +23,7 @@ def story(rig: Rig) -> str | None:
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (alpha, "amy"), (gamma, "cat")])
     split(alpha, 0)
-    ids = {name: scim(beta, "POST", "/Users", {"userName": f"{name}@beta.test",
-                                               "displayName": name.title()})["id"]
-           for name in ("bob", "dan", "eve")}
-    each(beta.add, ids)
-
-    def team(*names: str) -> object:
-        return {"displayName": "Site Reliability", "members": [{"value": ids[n]} for n in names]}
-
-    group = "/Groups/" + scim(beta, "POST", "/Groups", team("bob", "dan"))["id"]
-    beta.nodes[0].cli("groups", "publish", "sre", "--directory-group", "site reliability",
-                      "--inviters", "alpha.test,beta.test")
+    team = Team(beta, ["bob", "dan", "eve"], ["bob", "dan"])
     said = beta.nodes[0].cli("groups", "list")[1]
     if f"{SRE}\tpublished\talpha.test,beta.test\tSite Reliability" not in said:
         return f"the operator's list is {said}"
@@ -69,7 +46,7 @@ def story(rig: Rig) -> str | None:
         return "a member who has written has no name at the host"
     if (beta.read("eve", pad), listed(beta, "dan")) != (404, [pad]):
         return f"Eve reads {beta.read('eve', pad)}, and Dan has {listed(beta, 'dan')}"
-    scim(beta, "PUT", group, team("dan", "eve"))
+    team.become("dan", "eve")
     if (beta.read("bob", pad), beta.read("eve", pad)) != (404, ["first", "by a member"]):
         return "a change of members does not count at once"
     alpha.save("ann", "PATCH", path, {"attributes": {"!ban.eve@beta.test": "1"}})
@@ -89,7 +66,7 @@ def story(rig: Rig) -> str | None:
     made = [beta.ask("dan", "POST", f"{path}/successor", {"name": "next"}, "on") for _ in "12"]
     if made[0][0] not in (200, 201) or made[1] != made[0]:
         return f"continuing it, and repeating that, gets {made}"
-    scim(beta, "PUT", group, team("bob", "dan", "eve"))
+    team.become("bob", "dan", "eve")
     found = roles(beta, "dan", "beta.test/next"), beta.read("eve", "beta.test/next")
     if found[0].get("_g.sre") != "editor" or found[1] != 404 or "beta.test/next" not in listed(
             beta, "bob"):
