@@ -140,6 +140,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Hiding the past from those who are added](newcomers.md) | |
 | [Erasing whole conversations](erasure.md) | |
 | [Erasing messages](erasing-messages.md) | |
+| [Erasing from 50,000 conversations](many-erasures.md) | |
 
 ## Failover
 

@@ -62,11 +62,13 @@ A quarter of the random runs erase and hold. Their first 60 seeds found that a l
 | The same | After a restore, a search's drafts on another thread showed what the loop's own listing withheld. |
 | The system case `message_erasure` | A restored host no longer listed a domain that had come after the mark. |
 
-`message_erasure` tells the design's stories on real processes, with history that 0.5.0 stored and a split host. It has passed up to that last fault, which is fixed and tested in the simulation. It has not been run to its end since.
-The forged history, the clock that jumps, and the member that returns with old deltas are told only in the simulation. Neither a keystroke's cost nor that of blanking a long span has been measured.
+`message_erasure` tells the design's stories on real processes, with history that 0.5.0 stored and a split host. Its first full run led to [seven more faults](bugs/states-of-an-erasure.md).
+The other stories are `erasure_and_those_who_return`, `erasure_at_former_members`, `erasure_by_a_wrong_clock`, and `erasure_that_a_host_forges`, whose host runs a build with two changed lines. Neither a keystroke's cost nor that of blanking a long span has been measured.
+
+Three stories end otherwise than the design had them. A member on 0.5.0 is in the way. An editor's wipe needs no confirmation. And a forgery stops nobody: a member that has the original drops nothing and tells its operator, and a newcomer is only warned.
 
 ## What is left
 
 - A file cannot be erased apart from its message, nor what someone typed into another's.
-- A domain that has left, and is restored without its old data, has the text again, while its host still shows `erased`. The host's answer to a want could say so, as it does for a whole conversation.
+- The flag for a host's word names a version, and not the messages that rest on it.
 - The Java client keeps its writer after a mark. The web client takes a new one if nothing is unsaved.

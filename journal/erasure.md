@@ -61,7 +61,7 @@ A late delta for an erased conversation is refused without being logged, and its
 The checker now stays, and stops judging a conversation once its host has erased it. The usual runs erase only messages. The system case `erasure` uses history that 0.5.0 stored, a split host, a hold, an old member and a restore, and checks with `find-text`.
 That tool could not read an index segment that was not committed yet, which a stopped node often has. It now opens each segment by itself.
 
-**The cost to typists is not measured.** `many_erasures_beside_typists` is written for 50,000 conversations, and has not been run.
+[The cost to typists](many-erasures.md) has a page of its own.
 
 Each node writes the audit lines `erased` and `dropped` as it applies the entry. A leader alone would miss those of a failover.
 

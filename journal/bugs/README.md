@@ -629,6 +629,7 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | - | [The test of a closed conversation crossed news of it](closing-crossed-inbox-news.md) |
 | - | [A follower stopped a conversation for a key that it was not asking for](a-late-segment-counted-against-its-key.md) |
 | - | [What erasing and quicker repeats broke](what-erasing-and-quick-repeats-broke.md) |
+| - | [A domain's state of an erasure was wrong](states-of-an-erasure.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
 | Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |
 | Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |

@@ -33,4 +33,4 @@ Both bugs in the first and third rows had tests already, in modules above the ch
 - After a whole conversation's erasure, its authors still find their own refused text under `/refused` until the scrub.
 - A member on 0.5.0 cannot leave an erased conversation, and both operators' `status` reports it as stopped.
 - A contributor's "tick" may fall on any letter of another's message. That makes them its editor, so its author can no longer erase it.
-- `message_erasure.py` was wrong in its one run, on b545f75f and an overloaded machine. For 300 s after its restore, the host did not list a domain that had joined after the erasure. Earlier in that run, a former member that had just been upgraded stopped its copy, since "version 6 lacks a signature". It still said `erased`. **Neither was traced.**
+- `message_erasure.py` was wrong in its one run, on b545f75f and an overloaded machine. For 300 s after its restore, the host did not list a domain that had joined after the erasure. Earlier in that run, a former member that had just been upgraded stopped its copy, since "version 6 lacks a signature". It still said `erased`. [Both were traced later](states-of-an-erasure.md).
