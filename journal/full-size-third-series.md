@@ -212,7 +212,7 @@ In `peak` the writers' groups had p99s of 360-930 ms and the incident's 1.9-2.1 
 | Over 30% | 54% | 131, 215, 2,814 | 145, 212, 8,818 |
 
 So a hundred of these machines are never calm together, and cannot confirm 150 ms. **But the worst of it is ours.** A member of the incident that fell behind for some seconds stayed 20-60 s behind for a minute or more, waiting in its host's feed.
-And after 600 s some hosts had still not sent conversations that were being typed in. [History that stays behind](history-that-stays-behind.md) has three causes, of which one is fixed.
+And after 600 s some hosts had still not sent conversations that were being typed in. [History that stays behind](history-that-stays-behind.md) has four causes, and the fixes that came after this run.
 
 The inventory had a fault of its own: node 0 leads at first, and we put seven of those on one machine and seven followers on the next. Rotate them next time.
 A keystroke cost 4.7 ms of CPU against the baseline's 4.3, on processors that may differ, and the goal is 3. Of 236 cores, loops took 172, disks' threads 15, collectors 13 and compilers 10.
