@@ -86,7 +86,7 @@ public final class Checker implements Observer {
         new Ledger.Listener() {
           @Override
           public void applying(Round round) {
-            levels.applying(node, ledger, round.getFormat());
+            levels.applying(node, ledger, round);
           }
 
           @Override

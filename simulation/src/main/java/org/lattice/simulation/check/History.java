@@ -351,7 +351,10 @@ public final class History {
 
   /** Whether neither its listing nor any one group has admitted the address ever since. */
   boolean wasOutside(String address, long since, long sinceNanos) {
-    return (document.role(address) == null || addedAt(address) > since)
+    // One delta may remove someone and add them again. They are shown it, and then turned away.
+    boolean removedThen =
+        since > 0 && since <= head() && at(since).entry().ops().contains(new Op.RemoveParticipant(address));
+    return (document.role(address) == null || addedAt(address) > since || removedThen)
         && groups.admitting(address, since, sinceNanos).findAny().isEmpty();
   }
 

@@ -10,6 +10,8 @@ import java.util.function.LongSupplier;
 import org.lattice.document.Levels;
 import org.lattice.domain.ledger.DomainLevels;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.simulation.SimulatedNode;
 
@@ -22,13 +24,16 @@ final class LevelWatch {
 
   private final Map<String, Long> upgradedNanos = new HashMap<>();
 
+  private Round latest = Round.getDefaultInstance();
+
   LevelWatch(LongSupplier nanos) {
     this.nanos = nanos;
   }
 
-  void applying(SimulatedNode node, Ledger ledger, int format) {
+  void applying(SimulatedNode node, Ledger ledger, Round round) {
+    latest = round;
     String copy = node + "/" + ledger.shard();
-    if (DomainLevels.own(format) == Levels.FIRST) {
+    if (DomainLevels.own(round.getFormat()) == Levels.FIRST) {
       oldCopies.put(ledger.domain(), copy);
     } else if (oldCopies.remove(ledger.domain(), copy)) {
       upgradedNanos.put(ledger.domain(), nanos.getAsLong());
@@ -52,10 +57,17 @@ final class LevelWatch {
       require(
           wasEverOld(named)
               || (!named.equals(refuser.domain())
-                  && DomainLevels.of(refuser.store(), named) == DomainLevels.UNHEARD),
+                  && (DomainLevels.of(refuser.store(), named) == DomainLevels.UNHEARD || isJustHeard(named))),
           "%s: a wish was refused for %s, which could follow",
           refusal.getConversation(),
           named);
     }
+  }
+
+  /** A refusal is announced after its round, in which a later command may log the level. */
+  private boolean isJustHeard(String domain) {
+    Row heard = DomainLevels.declared(domain, Levels.NEWEST);
+    return latest.getCommandsList().stream()
+        .anyMatch(command -> command.getRows().getRowsList().contains(heard));
   }
 }
