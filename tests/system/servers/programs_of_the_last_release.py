@@ -1,7 +1,8 @@
 """An example of the last release, or one of its client packages, fails against this one.
 
 They run while the domains are whole, while they split, and afterwards through an added node. The
-Java program asks a question and waits, and the TypeScript one answers it.
+Java program asks a question and waits, and the TypeScript one answers it. FROM=0.3.0 takes that
+release's instead.
 
 Tags: long
 """
@@ -13,11 +14,10 @@ from collections.abc import Callable
 from pathlib import Path
 
 from access import set_password
-from rig import Domain, Rig, each, main, until
+from rig import LAST_RELEASE, Domain, Rig, each, main, release, until
 from shards import add_node
-from upgrades import OLD
 
-CHECKOUT = Path(OLD).parents[3]
+CHECKOUT = Path(release(os.environ.get("FROM", LAST_RELEASE))).parents[3]
 
 
 def story(rig: Rig) -> str | None:

@@ -353,7 +353,9 @@ public final class History {
   boolean wasOutside(String address, long since, long sinceNanos) {
     // One delta may remove someone and add them again. They are shown it, and then turned away.
     boolean removedThen =
-        since > 0 && since <= head() && at(since).entry().ops().contains(new Op.RemoveParticipant(address));
+        since > 0
+            && since <= head()
+            && at(since).entry().ops().contains(new Op.RemoveParticipant(address));
     return (document.role(address) == null || addedAt(address) > since || removedThen)
         && groups.admitting(address, since, sinceNanos).findAny().isEmpty();
   }

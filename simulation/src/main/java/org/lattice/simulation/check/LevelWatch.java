@@ -57,7 +57,8 @@ final class LevelWatch {
       require(
           wasEverOld(named)
               || (!named.equals(refuser.domain())
-                  && (DomainLevels.of(refuser.store(), named) == DomainLevels.UNHEARD || isJustHeard(named))),
+                  && (DomainLevels.of(refuser.store(), named) == DomainLevels.UNHEARD
+                      || isJustHeard(named))),
           "%s: a wish was refused for %s, which could follow",
           refusal.getConversation(),
           named);
