@@ -39,6 +39,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Slow nodes](slow-nodes.md) | Time that the host takes now counts under any load: [a-node-at-half-speed](a-node-at-half-speed.md). |
 | [A node at half speed](a-node-at-half-speed.md) | Its clients now leave gently, and any robbed node may hand over: [handing-over-warm](handing-over-warm.md). Who leaves, and when: [several-robbed-nodes](several-robbed-nodes.md). |
 | [Several robbed nodes at once](several-robbed-nodes.md) | |
+| [Four loads at their limits](loads-at-their-limits.md) | |
 | [A hosted shard's new leader carries on](hosted-failover.md) | |
 | [One link for each peer, and several hosted shards behind it](inner-link.md) | The window and the pulls: [shards-past-their-capacity](shards-past-their-capacity.md). |
 | [Several homes: dividing the peers among shards](several-homes.md) | |
