@@ -7,14 +7,14 @@ This follows [gathering in proportion](gathering-in-proportion.md#three-loads-at
 `limits/crowd-line.json --node-cores 1 --rate 4` once had 112-125 ms, and later 0.3-5.2 s. We had blamed the audience's wait. But in three runs of five that differed only in the rules for slow nodes, it had 5 to 18 s, nearly all of it "not sent live".
 
 As the typing begins, about 2,200 viewers are moved between full nodes. Each has missed some versions. A resume sent one stored segment in each step, and a busy conversation has one for each round, of two or three versions.
-Resumes take turns, so once there were some dozens, each fell further behind between its turns. We logged them: **850 to 1,075 viewers were resuming at one node, up to 8,500 versions behind,** and took a third of its core until the typing ended.
+Resumes take turns, so once there were some dozens, each fell further behind between its turns. We logged them: **up to 1,302 viewers were resuming at one node, as much as 8,500 versions behind,** and took a third of its core until the typing ended.
 
 A step now joins segments, up to 256 versions or 32 KiB. It still ends at a removal, a ban or a raise, and erased history goes as before. One run each, one after the other, on 14 cores and with that logging:
 
 | `delivered` | First 10 s | Second | Third | Most who were resuming |
 |---|---|---|---|---|
-| Before | 18,186 | 15,278 | 9,026 | About 1,100 |
-| With d89deae3's change | 7,203 | 187 | 163 | About 180 |
+| Before | 18,186 | 15,278 | 9,026 | 1,302 |
+| With d89deae3's change | 7,203 | 187 | 163 | 178 |
 
 Finishing one viewer before the next should shorten the first phase further, and was not built.
 
@@ -43,7 +43,7 @@ The last figures stand: 315 and 208 in `later`, and 180 and 154 on another machi
 
 ## Three nodes of five cores
 
-`giant.json --node-cores 5 --typists 12` is in [the runs by turns](by-turns-with-eeb3a819.md). We did not run `--typists 16` again.
+The figures of `giant.json --node-cores 5 --typists 12` are in [the table of goals](goals-of-0.6.0.md). We did not run `--typists 16` again.
 
 **The floor:** fifteen cores that are 75% busy have 194 µs for each keystroke at 12, and 146 at 16. [What a keystroke costs](a-keystrokes-budget.md), and [what else it could save](what-else-a-keystroke-could-save.md), have the designs that were tried.
 The wait of 12.7 s in a feed at 16 looks like [history that stayed behind on a full leader](history-that-stays-behind.md), which has since been given its own share of the loop. That is a guess.
