@@ -66,9 +66,57 @@ Each row is one run on 14 cores of a busy machine, with the host told that it ha
 | Gives way | 768 | 245 | 773 |
 | Gives way | 256 | 296 | 1,051 |
 
-**Neither ships.** No row comes near 150, and the rows differ by little more than runs do. Giving way may help returning typists. But it would also slow a paced crowd and a surge, which were not run with it.
+We took those rows for a loss, and shipped neither at first. **That was wrong:** the rig had taken the host's cores, and the rows differ by little more than runs do. See [below](#giving-way-after-all).
 
 By arithmetic, those deltas take the loop 3 s at 25 µs each. So either live typists or returning ones must wait, unless the host [splits](../docs/growing.md). With three shards [a smaller return](bundles.md#what-it-gave) had 131 ms where one shard had 188.
+
+## Two causes, from the same run
+
+The traces put the slowest 1% in the host's packet queue. But that queue's own p99 was 7 ms. The frames were waiting for the loop's next turn, and in the third second turns took over 100 ms.
+
+**Turns fed on each other.** A full loop gives each queue a slice as long as the time that it waited, up to 40 ms. Paced packets shared the slices of live ones, and a round's 768 deltas of backlog made the wait.
+So each long turn earned the next. That is the first second and a half.
+
+**The heap passed its aim.** That is the worse part, and no profile on one machine had shown it. These are the leader's threads, in milliseconds of each second:
+
+| Second of the return | The loop: computing | In the kernel | Waiting for a core | The collector |
+|---|---|---|---|---|
+| Before | 510 | 50 | 1 | 0 |
+| First | 920 | 60 | 14 | 450 |
+| Second | 440 | **460** | 4 | 1,020 |
+| Third | 210 | **440** | 1 | 990 |
+| Fourth | 740 | 120 | 7 | 1,000 |
+
+With 4 GiB a collection took 2.5 s, and the return allocated far more meanwhile than the collector had expected. The leader's memory peaked 300-400 MiB above its siblings'.
+Nobody had touched those pages, which [takes about 4 s a GiB](heaps-that-grow.md) on such a machine. In the third second the loop also stood still for a third of the time, which is what `Headroom` rests at that excess.
+Both are inferences: the run had no profile of the host, and no log of its heap.
+
+A heap that grows now touches a quarter more than its aim, which costs a busy node of four cores 1 GiB. On every node whose heap can grow, `Headroom` now begins to rest at five sixths of the limit, and not at two thirds.
+A node with 4 GiB is as before. A second thread for the collector, or collecting earlier, would cost processor time all day, and neither was tried. The reserve was not timed by itself.
+
+## Giving way after all
+
+    ./lattice bench scenarios/own/backlogs-return-wide.json --focus 0,151,152 --read-copies 0.002 --max-history 0 --shards 0=0
+
+That has all 150 domains. It ran on an idle machine of 32 cores, on 9a5246fa with the patch's switches. The host's nodes had `-XX:ActiveProcessorCount=4 -XX:MaxRAM=16g -Xms3g`, so the heap played no part.
+A third of the live typists are on the host, and the readers of another third. So most samples cross the relay once, and a quiet phase has 47 / 93 ms. Each row is the first two seconds, which held nearly all of the work.
+
+| Paced work | Backlog in a round | Live typists: p50 / p99, ms | The loop's turns, p99 | Urgent history's mean wait |
+|---|---|---|---|---|
+| With live work | 768 | 110 / 225; 87 / 199 | 38; 22 | 208; 151 |
+| The same | 256 | 89 / 216 | 25 | 139 |
+| Gives way | 768 | 82 / 291 | 15 | 536 |
+| **Gives way** | **256** | **64 / 147; 64 / 144** | 15; 14 | 539; 454 |
+| Gives way | 256, and a third of the least for many backlogs | 68 / 154 | 17 | 556 |
+| Gives way | 128, and the same | 61 / 134 | 13 | 422 |
+
+**Neither change gains alone, and together they halve the delay that a return adds.** Paced packets, in and out, are now [awaited work](one-scheduler.md), which also deleted the packet queue's own sharing by bytes.
+A delta that goes on to other domains counts three times in a round, so an import that stays in its domain is as quick as before. A round of 128 is better still, but would need 7.5 s for the full size's deltas.
+
+The price is that what returning readers have open comes about 0.3 s later. These runs had too few returning typists on real domains to time them. A surge and a paced crowd were run with it only in the simulation.
+
+**Not explained.** In four of the eight runs, with and without the change, a few hundred deltas waited over 2 s to be ordered while the loop was mostly idle.
+Sixty returns of one domain in the simulation, with 3% loss, were all done within a second. Three runs with 40 domains that logged such writers showed none. One guess is `SharedPace.areSuspectsAhead`, by which a few links' bulk can hold up every backlog.
 
 ## An open
 
