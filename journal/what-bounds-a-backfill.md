@@ -110,15 +110,69 @@ A third of the live typists are on the host, and the readers of another third. S
 | Gives way | 256, and a third of the least for many backlogs | 68 / 154 | 17 | 556 |
 | Gives way | 128, and the same | 61 / 134 | 13 | 422 |
 
-**Neither change gains alone, and together they halve the delay that a return adds.** Paced packets, in and out, are now [awaited work](one-scheduler.md), which also deleted the packet queue's own sharing by bytes.
+**Neither change gains alone, and together they halve the delay that a return adds,** or better. Paced packets, in and out, are now [awaited work](one-scheduler.md), which also deleted the packet queue's own sharing by bytes.
 A delta that goes on to other domains counts three times in a round, so an import that stays in its domain is as quick as before. A round of 128 is better still, but would need 7.5 s for the full size's deltas.
 
-The price is that what returning readers have open comes about 0.3 s later. These runs had too few returning typists on real domains to time them. A surge and a paced crowd were run with it only in the simulation.
+Here the price seemed to be 0.3 s for what returning readers have open. [At full size](#the-whole-size-with-both) it was far more. These runs had too few returning typists on real domains to time them, and no open. A surge and a paced crowd were run with it only in the simulation.
 
-**Not explained.** In four of the eight runs, with and without the change, a few hundred deltas waited over 2 s to be ordered while the loop was mostly idle.
+**Not explained.** In four of the eight runs, with and without the change, some deltas waited over 2 s to be ordered while the loop was mostly idle.
 Sixty returns of one domain in the simulation, with 3% loss, were all done within a second. Three runs with 40 domains that logged such writers showed none. One guess is `SharedPace.areSuspectsAhead`, by which a few links' bulk can hold up every backlog.
 
 ## An open
 
 A domain whose typists kept asking called its absent host only every 512th of the outage: half a second here, and 30 s after four hours. An open waited for that call.
-Now a conversation that is newly opened has the host called at once. After an outage of 17 minutes, the three opens of `OpenAfterOutageTest` took 2.0, 1.3 and 0.6 s, and now each is under 0.5. The run above did not have this, and it was not timed at full size.
+Now a conversation that is newly opened has the host called at once. After an outage of 17 minutes, the three opens of `OpenAfterOutageTest` took 2.0, 1.3 and 0.6 s, and now each is under 0.5. d0068f74 did not have this. The next run did, and its opens waited for something else.
+
+## The whole size with both
+
+f54eba21 on separate machines, once, with the same focus. The outage lasted 273 s and not 238, so more deltas were held. This time the relay shared its machine with the load tool.
+
+| | d0068f74 | f54eba21 | Goal |
+|---|---|---|---|
+| Live typists: p99 of the phase; the longest | 356; 890 ms | **205; 314** | 150: missed |
+| Returning typists, p99 | 3.0 s | **3.7 s** | 1 s: missed, and worse |
+| An open, the longest of 30: until shown; until current | 0.9; 1.1 s | **2.2; 4.6 s** | 1 s: missed, and much worse |
+| Caught up | 92 s | **131 s** | 150: met |
+| The loop's most time in the kernel, in the first four seconds | 460 ms in a second | 120 | |
+| Urgent history's mean wait to be sent | 0.1 s | 1.4 s | |
+
+The heap's stall did not come back, though a collection again ran through the return. Live keystrokes stayed near their usual time for three seconds, and took about 200 ms in the next.
+Traced, the first six seconds had 116 / 244 ms, and the other 125 had 110 / 194. So the return no longer sets the p99. Of the slowest 1%, 125 ms were the relay with its repairs, and 32 the host's queue.
+Those that met no lagging part of the rig had a p99 of 178. The quiet phases before and after had 131 and 125.
+
+**The returning users paid for it.** Ordering a backlog still counts as live work, so for five seconds awaited work had little more than its least third of the loop. Taking packets and sending history share that, and 150 links take turns in each.
+An open passes both. We kept the change, since typists who never left come first. Reverting d706c535 and 45db3c16 trades back, and keeps the heap's reserve. That pair of designs was not compared at full size, so we cannot say how much of the gain came from each.
+Not built: holding a backlog out of the rounds while urgent history waits for the loop, and a turn of its own for an answer that is small.
+
+We did not find why catching up took longer. The host's loop was only 36% busy, and giving way lasted five seconds.
+
+## A stale return, and a crowd
+
+These were tried on a machine that other work filled, and whose host took cores too. **None of them can judge a goal,** and all are single runs. No promise broke in any.
+The stale runs had a warm-up of 15 s, `before` cut to 2 s, and `--phases 3`. The crowd had `--focus 0,3 --node-cores 1`, for 12-15 s.
+
+| Load | Cores | Build | Result | The load tool's lag, p99 |
+|---|---|---|---|---|
+| `stale.json`, all 18 nodes | 14 | With giving way, before a rebase | Caught up in 4.7 s. Live typists 228 ms, most of it at followers, while threads waited for eight cores | 9 ms |
+| The same with `--focus 0,1,5`, side by side | 7 each | 0.5.0; d706c535 | 6.8; 6.3 s. Live typists 342; 498 ms | 54; 90 |
+| `own/stale-400k.json --focus 0,5`, side by side | About 3.5; 2 | 0.5.0; d706c535 | **Both missed the deadline of 60 s.** 0.5.0 had saved everything 36 s later. **This release had not after 120 s.** | 103; 219 |
+| `hot.json --like-browsers`, twice | 14 | d706c535 | `saved` 691 and 418 ms | 158, 77 |
+| `hot.json` at four times the rate | 14 | d706c535 | Fell 30 s behind in the load tool and the stand-ins. The host's loop was 38% busy. | 538 |
+
+In the run with 400,000, filling them took over eight minutes, so about 100,000 actions were held. This release's leaders had a fifth of a core each, and changed seven times. Its host made 27 rounds a second, and 0.5.0's 66.
+A conversation gets 32-64 deltas of backlog in a round, in both releases, which would explain the difference. The two returns were two minutes apart, and met different neighbours. **A regression is not ruled out.**
+
+A short run of either scenario traces nearly every keystroke to many viewers, and its report then takes over a minute. Give it `--trace-one-in 100`.
+
+## Where the goals stand
+
+| Load | Goal | Best evidence | Its floor, and what stands in the way |
+|---|---|---|---|
+| `backfill.json`, catching up | 150 s | **Met:** 92 and 131 s | [About 60](#the-limit) |
+| Its live typists | 150 ms | **Missed:** 205 | 93 for the relay, and 125 in a quiet phase. A fifth of the keystrokes over 150 ms are in the return's first seconds. The rest are spread over the backfill, and we did not tell its load on the relay from the rig's lag. |
+| Returning typists | 1 s | **Missed:** 3.7 s | About 2: a keystroke follows its own backlog, one loop needs 3 s for all of those, and the p99 forgives the first second. Only more shards lower that. |
+| An open | 1 s | **Missed:** 4.6 s, or 1.1 without giving way | About 0.3 s. It waits for its turn in [a third of a full loop](#the-whole-size-with-both). |
+| `hot.json`; with pages | 135; 150 ms | Met with two real domains: [125; 129](checking-once.md#the-crowd-as-it-is), on 1886db30 | 93 for the relay |
+| At four times the rate | 150 ms | **Met in one run of three:** [148-177](a-crowds-signatures.md#what-it-gave), on 2a5bd61b | [A one-core host that is three quarters full](a-crowds-signatures.md#what-stands-in-the-way) |
+| `stale.json` | No slower, and 150 ms | **Not shown.** No slower in one disturbed pair. [143-148 ms](bundles.md) on 3dff0f87. | The returning domain's history waited 1.9 s in the host's feed, probably for a pace that must first grow. Live typists need a run on 32 idle cores. |
+| `own/stale-400k.json` | The same | **Not shown,** and its one starved run failed | Not worked out. It needs the same machine. |
