@@ -2,6 +2,7 @@ package org.lattice.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -62,7 +63,8 @@ class BansTest extends CallStory {
     Successor next = successor();
     Outcome first = await(next.run());
 
-    Role role = await(reads(BOB).document(next.id(), read -> read.role(Group.all(B))));
+    Role role =
+        await(reads(BOB).document(next.id(), read -> requireNonNull(read.role(Group.all(B)))));
     assertThat(role).isEqualTo(Role.EDITOR);
     assertThat(read(EVE, next.id())).isEqualTo("not_found");
     assertThat(await(successor().run())).isEqualTo(first);
