@@ -1,6 +1,7 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,7 +80,7 @@ class BansTest extends CallStory {
     if (lifted) {
       save(Controls.ban(DAN, false));
     }
-    federation.runFor(ofSeconds(120)); // The link gives up what it had on its way.
+    federation.runFor(ofMinutes(2)); // The link gives up what it had on its way.
 
     federation.domain(A).restoreOverOldData(backup);
     federation.heal(B);

@@ -218,7 +218,7 @@ final class ErasureRunTest {
     private boolean has(String name, String id) {
       History history = world.checker().history(id);
       ByteString content = ask(() -> holder(name, id).inspector().read(id, Conversation::content));
-      return (history.isEnded() && (mayBeLost(id) || world.checker().restores(name) > 0)
+      return ((history.isEnded() && (mayBeLost(id) || world.checker().restores(name) > 0))
               ? !content.isEmpty()
               : content.equals(history.contentAt(history.head())))
           && ask(() -> holder(name, id).inspector().history(id, 0, 1))
