@@ -48,6 +48,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The baseline of 0.6.0 at full size](full-size-baseline.md) | |
 | [The giant after the redesigns](full-size-after-redesigns.md) | |
 | [Both targets and the backfill, after the first fixes](full-size-third-series.md) | |
+| [The last full-size runs of 0.6.0](full-size-last-runs.md) | |
 | [Power cuts under a split domain](power-cuts-under-a-split-domain.md) | |
 | [The same accounts in every shard](account-feed.md) | |
 | [Backups, restores and recovery of several shards](backups-of-several-shards.md) | |

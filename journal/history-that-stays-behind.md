@@ -129,7 +129,7 @@ In `PacketQueueTest`, 200 quiet peers each wait 0.4 s, and a busy one's 200 KB t
 | Each group's p99, 150 ms | Writers 360-930 ms, and the incident 1.9-2.1 s, before these fixes. With pages it was never run. | [93 ms](full-size-third-series.md#the-whole-federation): the relay, and the quickest commits | [Signing at once](signing-at-once.md), [one scheduler](one-scheduler.md), [a crowd's signatures](a-crowds-signatures.md), and the above | Of the samples, 86% passed a machine that lost over 15% to its host. Those that lost under 5% had 138 and 164 ms. And one core is too little for some: d5 to d7 apply 7,300-9,000 versions a second, and the incident's members were 74-87% busy. |
 | CPU, 3 ms a keystroke | 4.7. An average domain alone takes 3.15. | [About 1.3](checking-once.md#measuring-it) | [Checking once](checking-once.md). [Tags and tables](tags-and-tables.md) lost. | [The profile is flat](an-average-domain-again.md#where-it-goes), and each further 1% costs most of a millisecond of p99. History that starved was not paid for in that run, so the figure may now be higher. |
 | Those who never left, 200 ms | 36 s, before these fixes | The same 93 ms | [Bundles](bundles.md), and the above | The 36 s were the stalls of the first cause, by inference. What is left is the cost in the table above: a full leader has no time to spare for a return. |
-| Both catch-ups, in 60 and 600 s | Missed, before these fixes | With a fifth of the loop for work that needs 5%, a third of the outage, if the fill is left out | The same | Not run again. The slowed leader needed 1.8 and 3.1 times its outage. The first deadline allows twice, and the second ten times. |
+| Both catch-ups, in 60 and 600 s | Missed, before these fixes | With a fifth of the loop for work that needs 5%, a third of the outage, if the fill is left out | The same | The whole has not run again, and [a part](full-size-last-runs.md#a-part-of-the-federation) took 11 and 68 s. The slowed leader needed 1.8 and 3.1 times its outage. The first deadline allows twice, and the second ten times. |
 
 The load tool asks that what was typed before a return be on any one node of each member by the deadline, watched or not. So a node that was behind before the outage fails it whatever the outage did.
 

@@ -63,7 +63,7 @@ One run of da6be881, in which hosts took 25-45% from three or four of the nodes'
 
 **The node that then ran at half speed was never called slow, and the p99 stayed at 350-590 ms** against the goal of 250. Three nodes held the places, though all three lost under 20% by its end. The third of them had also kept 10,400 of its clients for a minute, which showed the limit of 80%.
 Since c8dfb39c, a node with a thread at 95% takes the place of one that has recovered. Without that condition, the host that fills each node in turn got 132 verdicts an hour. One that swamps each in turn still does.
-That change and the 88% were tested only in unit tests and the simulation.
+[The one full-size run](full-size-last-runs.md#j) with that change and the 88% had far worse hosts. The node at half speed was called slow after 29 s, and the p99 was 0.8-1.2 s.
 
 ## What stands in the way
 
