@@ -6,7 +6,6 @@ from pathlib import Path
 from threading import Timer
 
 from checker.churn.domain import Domain
-from checker.churn.groups import record_groups
 from checker.churn.recorder import record_churn
 from checker.churn.timeline import Timeline
 
@@ -17,7 +16,6 @@ def main() -> None:
     parser.add_argument("recording", type=Path, help="a new folder")
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--groups", action="store_true", help="members of groups, bans and locks")
     arguments = parser.parse_args()
     domains = [Domain(path) for path in sorted(arguments.federation.glob("*/node0.toml"))]
     if not domains:
@@ -28,8 +26,7 @@ def main() -> None:
     timer = Timer(arguments.seconds, timeline.end)
     timer.daemon = True
     timer.start()
-    record = record_groups if arguments.groups else record_churn
-    asyncio.run(record(domains, arguments.recording, timeline, arguments.seed))
+    asyncio.run(record_churn(domains, arguments.recording, timeline, arguments.seed))
     timeline.write(arguments.recording)
 
 

@@ -51,9 +51,6 @@ class Domain:
     def admin(self, path: str, body: object = None, method: str = "POST") -> Any:
         return self.call(f"admin/{path}", body, self._secret, method)
 
-    def scim(self, path: str, body: object, method: str = "POST") -> Any:
-        return self.call(f"scim/v2/{path}", body, self._secret, method)
-
     def _insist(self, path: str, body: object) -> Any:
         """On a busy machine, any node may answer 503 for a while."""
         deadline = time.monotonic() + 60

@@ -57,10 +57,6 @@ class Draft:
         return self.delta([op])
 
     @property
-    def messages(self) -> list[int]:
-        return list(self._lengths)
-
-    @property
     def has_message(self) -> bool:
         return bool(self._lengths)
 
@@ -87,7 +83,7 @@ class Draft:
 
     def _random_op(self, guests: list[str]) -> Json:
         choice, draw = self._random.choice, self._random.random()
-        messages = self.messages
+        messages = list(self._lengths)
         if not messages or draw < 0.02:
             parent = choice([0, *messages])
             return {"add_message": {"id": self._random.randrange(1, 2**53), "parent": parent}}
@@ -95,9 +91,9 @@ class Draft:
             return {"delete_message": choice([*messages, 1])}  # There is no message 1.
         if draw < 0.05:
             return {"set_attribute": {"key": "title", "value": choice(("", "a", "b"))}}
-        if guests and draw < 0.08:
+        if draw < 0.08:
             return {"remove_participant": choice(guests)}
-        if guests and draw < 0.16:
+        if draw < 0.16:
             role = choice(("READER", "EDITOR", "EDITOR", "EDITOR", "OWNER"))
             return {"set_participant": {"address": choice(guests), "role": role}}
         message = choice(messages[:2] if draw < 0.8 else messages)

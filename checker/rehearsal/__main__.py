@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from checker.churn.groups import record_groups
 from checker.churn.recorder import record_churn
 from checker.churn.timeline import Timeline
 from checker.rehearsal.faults import strike
@@ -23,7 +22,6 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new folder, for servers and the recording")
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--groups", action="store_true", help="members of groups, bans and locks")
     arguments = parser.parse_args()
     if arguments.folder.exists():
         parser.error(f"{arguments.folder} exists")
@@ -31,8 +29,7 @@ def main() -> None:
     try:
         servers.await_all()
         recording, timeline = arguments.folder / "recording", Timeline("churn")
-        record = record_groups if arguments.groups else record_churn
-        churn = record(list(servers.nodes), recording, timeline, arguments.seed)
+        churn = record_churn(list(servers.nodes), recording, timeline, arguments.seed)
         with ThreadPoolExecutor(1) as pool:
             recorded = pool.submit(lambda: asyncio.run(churn))
             try:
