@@ -376,6 +376,25 @@ final class MessageErasureTest extends ErasureStory {
     assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
   }
 
+  /** The erasures come ever later, so that some fetch ends while its drop is being logged. */
+  @Test
+  void aFileThatArrivesAsItIsErasedIsNotKept() {
+    Sharing pad = new Sharing(federation, PAD);
+    hold(A, PAD);
+    federation.domain(C).nodes().forEach(node -> node.storage().setSyncTime(Duration.ofMillis(40)));
+    for (int round = 0; round < 20; round++) {
+      String digest = pad.upload(ALICE, Sharing.noise(100 + round));
+      Span file = new Span("\uFFFC", Attributes.of("file", digest));
+      Change post = new Change.Plain(Change.post(100 + round, 0, List.of(file)));
+      var _ = await(write(ALICE, "file" + round).apply(PAD, post));
+      federation.runFor(Duration.ofMillis(10L * round));
+      erase(ALICE, ids(100 + round));
+      federation.runFor(ofSeconds(5));
+
+      assertThat(pad.rows(CAROL, Keys.FILE)).as("files after round " + round).isZero();
+    }
+  }
+
   @Test
   void aFormerMemberAnswersOpensWhileItScrubs() {
     save(new Op.RemoveParticipant(BOB));

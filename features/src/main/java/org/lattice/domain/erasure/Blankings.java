@@ -13,9 +13,11 @@ import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
@@ -113,7 +115,11 @@ final class Blankings {
           .addAllFiles(some)
           .setVersion(pass.filesThrough())
           .setEndHash(pass.endHash());
-      log(conversation, step);
+      Command drop = Erasures.command(conversation, step);
+      // Until it is applied, a fetch can still log its file behind it.
+      boolean fetching =
+          some.stream().anyMatch(file -> FileRows.due(ledger.store(), conversation, file) != null);
+      term.rounds().add(drop, fetching ? () -> term.rounds().add(drop) : null);
     }
   }
 
