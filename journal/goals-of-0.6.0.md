@@ -17,7 +17,7 @@ Two crossings of the relay take about 95 ms, which is the floor of every row tha
 | Its cold start | Tens of seconds | 1 s, and no election | 763 ms in the worst second, and none. Earlier runs had up to 12 s behind a robbed node | Met in one run | [The seconds after a loss](the-seconds-after-a-loss.md) |
 | With one node at half speed, from 10 s after | Not noticed | 250 | 340-590, and 778-1,178. Five small nodes had 129 | **Missed** | [Several robbed nodes](several-robbed-nodes.md#at-full-size-missed) |
 | On 24 nodes | Not run | 1.8 times twelve's | | **Not run** | [Several relay shards](a-domain-on-several-shards.md) were built for it. |
-| `giant.json --typists 12`: `saved`; `delivered` | 184; 158 | 135 | 409, 204, 153; 368, 216, 139 | **Missed** | [By turns](by-turns-with-eeb3a819.md), [one scheduler](one-scheduler.md#before-and-after) |
+| `giant.json --typists 12`: `saved`; `delivered` | 184; 158 | 135 | 1,783, 211, 282; 1,476, 200, 300, the first on a robbed host. By turns, 0.5.0 had 299, 279, 222; 300, 232, 185 | **Missed** | [By turns](by-turns-with-eeb3a819.md), [one scheduler](one-scheduler.md#before-and-after) |
 | `--typists 16` | | 150 | 13 s; 9 s, with a compiler that is now off | **Missed** | [All three nodes are full](gathering-in-proportion.md#three-loads-at-their-limits) |
 | Twelve nodes on one machine | 1,550 actions a CPU-second | 2,500 | Six nodes had 2,060 | **Not run** | [The large domain's CPU](the-large-domains-cpu.md#what-each-change-gains) |
 | `crowd-15000`: all are in; bystanders | 76 s; 457 | 5 s; 150 | 2.3 s; 112, and 3.5 s; 124. With pages 6.9 s; 111, and 10.1 s; 390 | Met, but for pages | [Without its list](a-crowd-opens-without-its-list.md#figures), and [the floor of 5 s for pages](calls-in-waves.md#what-stands-in-the-crowds-way) |
@@ -28,7 +28,7 @@ Two crossings of the relay take about 95 ms, which is the floor of every row tha
 | `three-lose-one`: the longest wait | 13 s | 2 s | `saved` 2.7, 2.0, 1.9 s; `delivered` 3.1, 2.4, 2.1 s | **Missed** | [The seconds after a loss](the-seconds-after-a-loss.md) |
 | `stairs-6`, over three nodes | 1.3-1.5 times | 1.8 | Both held 12,000 a second, and neither 16,000. A later build had 261 at 12,000 | **Missed** | [A leader is full first](gathering-in-proportion.md#three-loads-at-their-limits), [the later run](loads-at-their-limits.md) |
 | Keys a CPU-second, over Hocuspocus's | 1.2 times | 1.5 | 1.2 | **Missed** | [Twelve writes take 200 µs of the 226 allowed](the-large-domains-cpu.md#beside-hocuspocus) |
-| `everyday.json` | | No slower, and no dearer | | | [By turns](by-turns-with-eeb3a819.md) |
+| `everyday.json`, on one-core nodes too | 150, 135, 113 | No slower, and no dearer | 128, 110, 111. Pinned nodes cost the same. All 36 took up to 9% more CPU in pairs on a like host, and their warm-up is slower | No slower once warm: met. No dearer: **not shown** | [By turns](by-turns-with-eeb3a819.md#the-last-code) |
 
 ## The federation
 
@@ -40,8 +40,8 @@ Two crossings of the relay take about 95 ms, which is the floor of every row tha
 | Those who never left, while 150 domains return | 635 | 200 | 36 s, and those domains had not caught up after 600 s. After four fixes, with four real domains: 1.1 s, and 68 s | **Missed, and worse** | [History that stays behind](history-that-stays-behind.md), [the last runs](full-size-last-runs.md#a-part-of-the-federation) |
 | `backfill.json`: live typists; returning ones; an open | 364; 3.6 s; 5.3 s | 150; 1 s; 1 s | 205; 3.7 s; 4.6 s | **Missed** | [What bounds a backfill](what-bounds-a-backfill.md#where-the-goals-stand) |
 | Its catching up | 246 s | 150 s | 131 s | Met | [The limit is about 60](what-bounds-a-backfill.md#the-limit) |
-| `hot.json` | 162 | 135 | 125, with two real domains | | [Checking once](checking-once.md#the-crowd-as-it-is) |
-| The same `--like-browsers` | 461 | 150 | 129, with two real domains | Met there, and **not run** on all 30 | The same |
+| `hot.json` | 162. By turns, 244, 148, 150 | 135 | 304, 163, 182, for 9-20% more CPU. With two real domains, 125 | **Missed, and worse** | [By turns](by-turns-with-eeb3a819.md#the-last-code) |
+| The same `--like-browsers` | 461 | 150 | 129, with two real domains | Met there, and **not shown** on all 30 | [Checking once](checking-once.md#the-crowd-as-it-is) |
 | At four times the rate | Not run | 150 | 153, 177, 148, with two real domains | **Missed** in two runs of three, and not run on all 30 | [A one-core host](a-crowds-signatures.md#what-stands-in-the-way) |
 | `stale.json` | 3.4 s | No slower; live typists 150 | 3.9 s; 143-148 | **Not shown** | [Bundles](bundles.md) |
 | `own/stale-400k.json` | | The same | On starved cores both missed the deadline, and 0.6.0 by more | **Not shown** | [What bounds a backfill](what-bounds-a-backfill.md#where-the-goals-stand) |
