@@ -5,7 +5,7 @@ import json
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from hashlib import sha256
@@ -31,6 +31,14 @@ class File(NamedTuple):
     holders: list[Domain]
 
 
+class Read(NamedTuple):
+    """What every node of a domain must answer at the end: the texts that are left, or a status."""
+    domain: Domain
+    token: str
+    path: str
+    texts: list[str] | int
+
+
 def is_new(domain: Domain) -> bool:
     return domain.nodes[0].launcher == LATTICE
 
@@ -38,10 +46,12 @@ def is_new(domain: Domain) -> bool:
 class Clerks:
     """Each round has a new conversation of every domain's `clerk`. No `outsider` is ever in one."""
 
-    def __init__(self, record: Record, count: int) -> None:
+    def __init__(self, record: Record, count: int, kinds: Sequence[type["Round"]] = ()) -> None:
         self.domains = record.rig.domains
         self.files: list[File] = []
         self.texts: dict[str, list[str]] = {}
+        self.reads: list[Read] = []
+        self._kinds: Iterator[type[Round]] = itertools.cycle([Round, *kinds])
         self._record = record
         self._tested: Counter[str] = Counter()
         self._lock = threading.Lock()
@@ -56,7 +66,7 @@ class Clerks:
     def _work(self, random: Random) -> None:
         while self._record.timeline.goes_on() and not self._stopped:
             with suppress(Broken):
-                Round(self, random).play()
+                next(self._kinds)(self, random).play()
             time.sleep(0.5)
 
     def stop(self) -> None:
@@ -82,6 +92,10 @@ class Clerks:
             for path, texts in self.texts.items():
                 got = self.ask([node], token, "GET", path)
                 self.expect("saved_stays", texts_of(got) == texts, path, got)
+            for read in self.reads:
+                if read.domain is domain:
+                    got = self.ask([node], read.token, "GET", read.path)
+                    self.expect("ends_right", texts_left(got) == read.texts, read, got)
 
     def download(self, promise: str, nodes: list[Node], token: str, file: File) -> None:
         status, data = self.ask(nodes, token, "GET", f"{file.path}/files/{file.digest}?wait=5")
@@ -118,6 +132,11 @@ def texts_of(answer: tuple[int, Any]) -> list[str] | int:
     return [it["text"] for it in answer[1]["messages"]] if answer[0] == 200 else answer[0]
 
 
+def texts_left(answer: tuple[int, Any]) -> list[str] | int:
+    texts = texts_of(answer)
+    return texts if isinstance(texts, int) else [*filter(None, texts)]
+
+
 class Round:
     def __init__(self, clerks: Clerks, random: Random) -> None:
         self.clerks, self.random, self.expect = clerks, random, clerks.expect
@@ -148,10 +167,7 @@ class Round:
         self.expect(promise, within(PATIENCE_SECONDS, test), self.conversation)
 
     def play(self) -> None:
-        people = [{"address": f"clerk@{it.name}", "role": "editor"}
-                  for it in self.clerks.domains if it is not self.host]
-        self.do(self.host, "POST", "/v1/conversations",
-                {"name": self.name, "text": "first", "participants": people})
+        self.create(self.clerks.domains)
         self.await_texts()
         file = self.attach()
         self.mention()
@@ -161,6 +177,12 @@ class Round:
         self.continue_it(file)
         self.provision()
         self.clerks.texts[self.path] = self.texts
+
+    def create(self, members: list[Domain]) -> None:
+        people = [{"address": f"clerk@{it.name}", "role": "editor"}
+                  for it in members if it is not self.host]
+        self.do(self.host, "POST", "/v1/conversations",
+                {"name": self.name, "text": "first", "participants": people})
 
     def await_texts(self) -> None:
         def has_all(domain: Domain) -> bool:
