@@ -274,6 +274,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [What the simulation catches](planted-bugs.md) | |
 | [The independent checker](independent-checker.md) | |
 | [System tests, and the upgrade test](system-tests.md) | |
+| [The promises of 0.6.0, and what shows them](promises-of-0.6.0.md) | |
 | [Tests that give the same answer every time](tests-that-repeat.md) | |
 | [Suites side by side](suites-side-by-side.md) | |
 | [Tests that were changed after they failed](tests-that-were-changed.md) | |

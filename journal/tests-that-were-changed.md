@@ -38,7 +38,15 @@ These were judged from their diffs.
 | `GatherLevelTest` | Written anew for [the new rule](gathering-in-proportion.md). It still requires that a stall asks for nothing, and that a lasting queue reaches the limit. A new leader's backlog has no case, since it has no rule. |
 | `FullLinkTest`, `SplitBundlesTest`, `HostedFailoverTest` | Stricter: a mean beside the worst, an exact count, and a later shard with a bound on the save. |
 | `LiveWindowTest` | As strict, for a window that stays open until the turn ends. |
-| Nine system cases with 0.3.0 or 0.4.0 beside this release | Deleted with [that mixture](active-format.md). 41 of the cases with a release before 0.5.0 then ran, and ended as they should. |
+| Nine system cases with 0.3.0 or 0.4.0 beside this release | Deleted with [that mixture](active-format.md). 41 of the cases with a release before 0.5.0 then ran, and ended as they should. Seven of the nine hold for this upgrade too, and are back. All were right, also the two that were known issues. |
+| `FullLinkTest` at 4 Mbit/s | It had been loosened to 1,500 ms. It is 700 again, beside the mean. The worst look was 404. |
+| `HeapPagesTest` | As strict in effect: it rounds to a piece, and the code works in whole pieces. Why Linux counts 1 MiB short is unknown. |
+| `RejoiningCrowdTest` | As strict: it still waits for every client. |
+| `ErasureRunTest` | It had taken any content at all for a held copy. That is now exact, unless a restore can have lost some. It is looser in two ways: it ends a scrub's rest after 230 s, and excuses the known issue of an override on an old root. |
+| The tests of one-time repairs, and `SmallHeapsTest` | Narrower: today's code makes their old data, and format 4 is gone. The repairs' results are checked as before. `FindingPeopleTest` allows 10 s for 5, with a restart in them. |
+| `read-marks.test.ts` | Stricter: it still needs two retries, and now a call that is accepted. |
+| `SlownessTest` | Looser, for [a new rule](several-robbed-nodes.md): full nodes may be moved far more often, and nothing bounds swamped ones. |
+| The simulation's checker | Looser in [three races](promises-of-0.6.0.md#seeds) in which the server is right. |
 | The simulation's upgrades | Narrower: they begin at format 5, and no longer at 3 or 4. |
 | `erasure.test.ts` | Looser. The author's editor keeps its empty row, as after any deletion, and the test now passes over empty rows on both screens. It no longer requires that the next typing is a message of its own. |
 
