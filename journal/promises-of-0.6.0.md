@@ -55,7 +55,7 @@ A seed takes 4 to 6 CPU-seconds, so 20,000 need about 25 core-hours. Only the la
 
 ## Records
 
-All but one ran on 838eaf28, and all beside a member on 0.5.0. The independent checker passed every recording.
+These ran on 838eaf28 unless they say otherwise, all beside a member on 0.5.0. The independent checker passed every recording.
 
 | Case | Deltas checked | Outcome |
 |---|---|---|
@@ -64,7 +64,7 @@ All but one ran on 838eaf28, and all beside a member on 0.5.0. The independent c
 | `record_of_restores` | 53,336 | Right |
 | `record_of_erasures_and_groups` | 107,796 | The clerks' checks held, with about 35 rounds each of erased messages, erased conversations and groups. The search of the disks found the fourth bug. |
 | The same, on 1278f4e3 | 70,620 | Right, with about 59 rounds of each kind. No disk of this release had erased text. |
-| `record_of_a_split_for_load` | 22,692 | **Wrong:** the domain did not split in 150 s. That needs 1.5 free cores, and the machine was full. We did not run it again, so a regression is not ruled out. |
+| `record_of_a_split_for_load` | 22,692, and 22,840 on 1278f4e3 | **Wrong twice:** the domain did not split in 150 s, though its busiest loop worked for 132 and 107 s. A split needs 1.5 free cores, and the machine's load was 156 and 82. It has not run on a quiet one, so a regression is not ruled out. |
 
 `record_of_a_split_for_size` did not run. Until now, the peer on "the last release" in four of these ran 0.3.0.
 
