@@ -48,3 +48,8 @@ which is cheap for a keystroke, and `cancel` drops it. The two `Scope`s were not
 `split`, `files`, `people` and `erasure` use `lead.Leadership`, and that is `cluster`'s only tie to `federation`. A small interface was planned in its place.
 But `split` alone sends and attempts commands, asks the siblings, listens for a new term, holds the leader's rounds, writes an entry alone, and reads and moves the leader's time.
 The interface would be most of two classes, with one implementation, so we did not write it. Moving `Rounds` and the leader's time down to `ledger` first would make it small.
+
+## A new reader of the docs
+
+A model that had seen no code read the README and the pages that it leads to. It said correctly how a keystroke travels, and how a node rejoins after a restart, a reboot and an empty disk.
+It stumbled in twelve places, mostly on words with two meanings: writer, entry, mark, epoch and copy. All twelve were reworded.

@@ -24,3 +24,11 @@ The third seed put a split domain's root shard back by an override. A restore de
 Asking again after each override would cure the first, and changes how every override ends. It is a known issue, and the test excuses that domain.
 
 A stopped node can have half a segment of its index, which `find-text` rightly calls unread.
+
+## A scrub that waited for folders which had been set aside
+
+Seed 20 of `RandomRunTest` failed once groups had shifted its draws. After a restore by 0.3.0, the nodes moved three shards' folders to `left-behind`, and went on reporting them as copies without a seat until they restarted.
+The root's scrub waits for every such copy, so the domain said `erasing` for good, even if its operator deleted the folders as told. We first suspected the host's plan, and then the scrub's rest; printing the scrub's obstacles showed it.
+
+A report now says that its copy has been set aside, and the scrub leaves that to the node's own check for old data. Dropping the report would have been less code, but other rules read it, and there was no time to test those.
+A folder that is set aside only after its node has finished a scrub would now be missed by that scrub. Setting aside comes within a second of the root's serving, so it would take a disk that fails just then.

@@ -378,7 +378,11 @@ public final class Posts {
           () -> {
             silentSeconds = 0;
             silence.after(SECOND);
-            reported(shard, report);
+            reported(
+                shard,
+                report != null && !stopped && isSetAside(shard)
+                    ? report.toBuilder().setSetAside(true).build()
+                    : report);
             setAsideIfForeign();
             setAsideIfForeignRoot();
             if (report != null && isSpare(shard)) {

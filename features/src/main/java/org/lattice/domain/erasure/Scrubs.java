@@ -160,7 +160,7 @@ public final class Scrubs implements Ledger.Listener {
 
   /**
    * A guest runs no ledger, and a node that has lost a seat has its copy until it is told to erase
-   * it.
+   * it. What has been set aside is old data, which the node's scrubbers report.
    */
   private List<String> unseatedCopies(ShardMap asked) {
     List<String> obstacles = new ArrayList<>();
@@ -175,7 +175,7 @@ public final class Scrubs implements Ledger.Listener {
       if (report == null) {
         obstacles.add("node " + member.getNode() + ": it does not answer");
       } else if (report.getCopiesList().stream()
-          .anyMatch(copy -> copy.getRole() != CopyReport.Role.SEAT)) {
+          .anyMatch(copy -> copy.getRole() != CopyReport.Role.SEAT && !copy.getSetAside())) {
         obstacles.add("node " + member.getNode() + ": it has a copy without a seat");
       }
     }
