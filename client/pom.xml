@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lattice-client</artifactId>
   <description>The Java client library.</description>

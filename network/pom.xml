@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lattice-network</artifactId>
   <description>Sockets and TLS, shared by the node, the relay and the client.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lattice-platform</artifactId>
   <description>The clock, disk and store that protocol logic runs on, real and simulated.</description>

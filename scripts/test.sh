@@ -78,6 +78,7 @@ suite_web_with_client() {
 suite_releases() {
   tests/system/release 0.3.0
   tests/system/release 0.5.0
+  tests/system/release 0.6.0
 }
 
 # surefire OPTION...: runs tests that have been compiled, and changes none of the build's files.

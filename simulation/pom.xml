@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.lattice</groupId>
     <artifactId>lattice</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>lattice-simulation</artifactId>
   <description>A whole federation on one thread, from a seed.</description>

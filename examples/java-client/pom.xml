@@ -23,7 +23,7 @@
     <dependency>
       <groupId>org.lattice</groupId>
       <artifactId>lattice-client</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

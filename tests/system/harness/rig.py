@@ -20,8 +20,8 @@ from typing import Any, NoReturn, TypeVar
 LATTICE = os.path.abspath(os.environ.get("LATTICE", "target/current/bin/lattice"))
 CONTROL = "--control" in sys.argv
 OPTIONS = "-Xms192m -Xmx768m -XX:ActiveProcessorCount=2 -XX:MaxRAM=4g -XX:TieredStopAtLevel=1"
-LAST_RELEASE = "0.5.0"
-NEWEST_FORMAT = "format 6"  # As an earlier release names it, when it refuses this one's data.
+LAST_RELEASE = "0.6.0"
+NEWEST_FORMAT = "format 7"  # As an earlier release names it, when it refuses this one's data.
 T = TypeVar("T")
 
 

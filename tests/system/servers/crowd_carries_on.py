@@ -1,7 +1,7 @@
 """A member who may invite only 2,000 strangers a day continues a conversation of 12,000.
 
 Its host is gone. The crowd is of delta, which is down and so cannot say that they have no accounts.
-Gamma runs the last release, and must follow the successor. A mistyped address must not use up the
+Gamma runs 0.5.0, and must follow the successor. A mistyped address must not use up the
 day's one crowd, a second crowd must be refused, and so must 2,001 strangers who are no heirs.
 
 Tags: quick
@@ -11,7 +11,7 @@ import os
 import time
 from typing import Any
 
-from rig import LAST_RELEASE, Rig, each, main, need, release, within
+from rig import Rig, each, main, need, release, within
 
 GUESTS = int(os.environ.get("LATTICE_GUESTS", 12_000))
 BOB, CAT = "bob@beta.test", "cat@gamma.test"
@@ -23,7 +23,7 @@ def readers(name: str, numbers: range) -> list[dict[str, str]]:
 
 def story(rig: Rig) -> str | None:
     alpha, beta, delta = (rig.domain(f"{name}.test", 1) for name in ("alpha", "beta", "delta"))
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     rig.federate()
     delta.stop()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (beta, "bob"), (gamma, "cat")])

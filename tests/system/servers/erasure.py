@@ -1,16 +1,16 @@
 """An erased secret stays on some disk, in a later backup, or comes back with a restore.
 
-The last release stores the history. The host is then upgraded and split, one member is under a
-hold, and another runs the last release until the end. `find-text` decodes every file.
+Release 0.5.0 stores the history. The host is then upgraded and split, one member is under a
+hold, and another runs 0.5.0 until the end. `find-text` decodes every file.
 
 Tags: long """
 
 from erasing import SECRET, kinds, move_old_data_away, on_disks, reach, states, traces
-from rig import LAST_RELEASE, LATTICE, Rig, main, release, until
+from rig import LATTICE, Rig, main, release, until
 from shards import allow_splits, split
 from upgrades import restore, upgrade
 
-OLD = release(LAST_RELEASE)
+OLD = release("0.5.0")
 
 
 def story(rig: Rig) -> str | None:

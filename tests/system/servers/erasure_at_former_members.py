@@ -1,6 +1,6 @@
 """A domain that has left is shown as having erased a message that it still has.
 
-Beta is restored from before the erasure, without its old data. Gamma runs the last release, and
+Beta is restored from before the erasure, without its old data. Gamma runs 0.5.0, and
 is cut off from before its removal until the history is blank. It then upgrades, goes back by a
 backup, and upgrades again.
 
@@ -11,10 +11,10 @@ import time
 
 import links
 from erasing import SECRET, kinds, on_disks, reach, states, verified
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, main, need, release, until
+from rig import LATTICE, Domain, Rig, main, need, release, until
 from upgrades import upgrade
 
-OLD = release(LAST_RELEASE)
+OLD = release("0.5.0")
 
 
 def restore_on_a_new_disk(domain: Domain, launcher: str, *backups: object) -> None:

@@ -1,7 +1,7 @@
-"""A group's members get the wrong access, or a member on the last release is harmed by a group.
+"""A group's members get the wrong access, or a member on 0.5.0 is harmed by a group.
 
 Alpha is split, and hosts. Beta's operator publishes a group of its directory, and lets alpha add
-it. Gamma runs the last release: it must be named while it is in the way, and go on meanwhile. Ann
+it. Gamma runs 0.5.0: it must be named while it is in the way, and go on meanwhile. Ann
 also opens a conversation to her own domain, which Amy finds and joins. Then alpha goes, and a
 member continues the conversation with its group and its ban.
 
@@ -9,7 +9,7 @@ Tags: quick
 """
 
 from access import give, remove, roles
-from rig import LAST_RELEASE, Rig, each, main, need, release, within
+from rig import Rig, each, main, need, release, within
 from shards import allow_splits, split
 from teams import Team, listed
 
@@ -18,7 +18,7 @@ SRE = "_g.sre@beta.test"
 
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     allow_splits(alpha)
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (alpha, "amy"), (gamma, "cat")])
@@ -33,7 +33,7 @@ def story(rig: Rig) -> str | None:
 
     code, body = alpha.ask("ann", "PUT", f"{path}/participants/{SRE}", {"role": "editor"}, "early")
     if code != 422 or "at gamma.test" not in body["message"]:
-        return f"beside the last release, adding a group gets {code} {body}"
+        return f"beside 0.5.0, adding a group gets {code} {body}"
     remove(alpha, "ann", pad, "cat@gamma.test")
     give(alpha, "ann", pad, SRE, "editor")
     give(alpha, "ann", pad, "_all@gamma.test", "reader")

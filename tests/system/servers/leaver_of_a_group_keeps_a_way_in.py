@@ -1,6 +1,6 @@
 """Someone who leaves a group keeps a way into its conversation, or a joiner has to wait.
 
-Both domains are split, and Gamma, on the last release, is listed as outdated. Bob leaves beta's
+Both domains are split, and Gamma, on 0.5.0, is listed as outdated. Bob leaves beta's
 group while alpha is down, and Eve joins it. His socket, stream, file, search, inbox, export and
 hook must all end, and he must get nothing that is written later. Edits that beta holds must then
 meet the lock and the ban that alpha has made meanwhile. Last, restores must let nobody back in.
@@ -12,7 +12,7 @@ from typing import Any
 
 import links
 from access import back_up, give, remove, restore
-from rig import LAST_RELEASE, Domain, Rig, call, each, main, need, release, within
+from rig import Domain, Rig, call, each, main, need, release, within
 from shards import allow_splits, split
 from sockets import Socket, Writer
 from teams import Team, listed
@@ -121,7 +121,7 @@ def restores(alpha: Domain, team: Team, pad: str) -> str | None:
 
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     each(allow_splits, (alpha, beta))
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (alpha, "amy"), (gamma, "cat")])
@@ -141,7 +141,7 @@ def story(rig: Rig) -> str | None:
              or restores(alpha, team, pad))
     told = within(60, lambda: "outdated" in str(alpha.api("ann", "GET", f"/conversations/{pad}")))
     if not wrong and not (told and gamma.read("cat", pad) == 404):
-        return f"the last release is not stated outdated, or reads {gamma.read('cat', pad)}"
+        return f"0.5.0 is not stated outdated, or reads {gamma.read('cat', pad)}"
     return wrong
 
 

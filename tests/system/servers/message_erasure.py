@@ -1,7 +1,7 @@
 """An erased message stays on some disk, takes others' history with it, or stops a member.
 
-The last release stores the history, and its host is then upgraded and split. One member is away
-under a hold, one has left and runs the last release until the end, and one comes later.
+Release 0.5.0 stores the history, and its host is then upgraded and split. One member is away
+under a hold, one has left and runs 0.5.0 until the end, and one comes later.
 
 Tags: long """
 
@@ -9,11 +9,11 @@ import json
 import signal
 
 from erasing import SECRET, kinds, move_old_data_away, on_disks, reach, states, traces, verified
-from rig import LAST_RELEASE, LATTICE, Rig, main, release, until, within
+from rig import LATTICE, Rig, main, release, until, within
 from shards import allow_splits, split
 from upgrades import restore, upgrade
 
-OLD = release(LAST_RELEASE)
+OLD = release("0.5.0")
 
 
 def story(rig: Rig) -> str | None:

@@ -1,6 +1,6 @@
 """An incident's owner keeps another company's people from rewriting it.
 
-Alpha hosts, beta runs this release, and gamma the last. While gamma takes part, a lock must name
+Alpha hosts, beta runs this release, and gamma 0.5.0. While gamma takes part, a lock must name
 it. Then Ann locks the status, keeps four things to owners and makes Cy a contributor. Beta's people
 must be refused all that, with a reason and their text kept. A successor on beta must have the same
 controls, and the exported history must verify.
@@ -10,7 +10,7 @@ Tags: quick
 
 from typing import Any
 
-from rig import LAST_RELEASE, Domain, Rig, each, lattice, main, need, release, within
+from rig import Domain, Rig, each, lattice, main, need, release, within
 
 BOB, CY, CAT = "bob@beta.test", "cy@beta.test", "cat@gamma.test"
 EVERYONE = {"spans": [{"text": "@everyone", "attributes": {"mention": "everyone"}}]}
@@ -18,7 +18,7 @@ EVERYONE = {"spans": [{"text": "@everyone", "attributes": {"mention": "everyone"
 
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (beta, "bob"), (gamma, "cat")])
     beta.add("cy")
@@ -45,7 +45,7 @@ def story(rig: Rig) -> str | None:
                        ask(beta, "bob", "PUT", f"/participants/{CY}", contributor),
                        ask(beta, "bob", "PUT", f"/participants/{CY}", contributor, theirs)):
         if code != 422 or "at gamma.test." not in body["message"]:
-            return f"beside the last release, a control gets {code} {body}"
+            return f"beside 0.5.0, a control gets {code} {body}"
     creation = {"participants": [{"address": CY} | contributor]}
     code, body = alpha.ask("ann", "POST", "/conversations", creation, "creation")
     if code != 422 or "Create the conversation first" not in body["message"]:
@@ -58,7 +58,7 @@ def story(rig: Rig) -> str | None:
                    ask(beta, "bob", "PUT", f"/participants/{CY}", contributor),
                    ask(alpha, "ann", "PATCH", "", {"attributes": controls | {"summary": "1"}})):
         if answer[0] != 200:
-            return f"without the last release, a control gets {answer}"
+            return f"without 0.5.0, a control gets {answer}"
     version = read(alpha, "ann")["version"]
     need(within(30, lambda: read(beta, "bob")["version"] >= version), "beta stays behind")
     rewrite = {"version": version, "text": "All clear"}

@@ -2,7 +2,7 @@ package org.lattice.node;
 
 /** Which release of Lattice this is. */
 public final class Release {
-  public static final String NUMBER = "0.6.0";
+  public static final String NUMBER = "0.7.0";
 
   private Release() {}
 }

@@ -6,7 +6,7 @@ package org.lattice.replication.log;
  */
 public final class StoreFormat {
   /** The latest that this release reads and writes. */
-  public static final int NEWEST = 6;
+  public static final int NEWEST = 7;
 
   /** That of release 0.3.0. A store that has never been raised has this one, or an earlier. */
   public static final int UNRAISED = 3;

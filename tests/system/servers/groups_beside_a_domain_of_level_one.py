@@ -1,4 +1,4 @@
-"""A domain on the last release is invited just as a group is, or a domain stretches its group.
+"""A domain on 0.5.0 is invited just as a group is, or a domain stretches its group.
 
 Whichever of the two comes first, Cat must have the whole conversation, or nothing and be stated
 outdated. Beta then puts whom it likes into its group, and must gain only that group's role, until
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from access import give, remove
-from rig import LAST_RELEASE, LATTICE, Domain, Rig, each, main, need, release, within
+from rig import LATTICE, Domain, Rig, each, main, need, release, within
 from teams import Team, listed
 from upgrades import finish, install
 
@@ -71,7 +71,7 @@ def stretch(alpha: Domain, team: Team) -> str | None:
 
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (gamma, "cat")])
     team = Team(beta, ["bob", "mal"], ["bob"])
@@ -85,7 +85,7 @@ def story(rig: Rig) -> str | None:
     give(alpha, "ann", pad, "_all@alpha.test", "reader")
     give(alpha, "ann", pad, everyone, "reader")
     if not within(30, lambda: standing(alpha, pad, everyone) == "outdated"):
-        return f"the last release's group stands {standing(alpha, pad, everyone)}"
+        return f"0.5.0's group stands {standing(alpha, pad, everyone)}"
     install(gamma.nodes[0], LATTICE)
     finish(gamma.nodes[0])
     if not within(90, lambda: standing(alpha, pad, everyone) == "unknown"):

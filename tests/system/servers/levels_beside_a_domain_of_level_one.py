@@ -1,6 +1,6 @@
-"""A member on the last release holds a conversation at its rule level, or is left out of it.
+"""A member on 0.5.0 holds a conversation at its rule level, or is left out of it.
 
-Alpha is split, beta runs this release, and gamma the last. A wish must name gamma, wherever it is
+Alpha is split, beta runs this release, and gamma 0.5.0. A wish must name gamma, wherever it is
 made. Gamma must get nothing of a conversation that was raised before its invitation, and stop at
 the raise in one whose owner left it behind. Its other conversations must go on. Once it has
 finished its upgrade, it must have everything, and what it wrote meanwhile must be there once.
@@ -11,7 +11,7 @@ Tags: quick
 from typing import Any
 
 from access import give
-from rig import (LAST_RELEASE, LATTICE, Domain, Rig, each, lattice, main, need, release, steadily,
+from rig import (LATTICE, Domain, Rig, each, lattice, main, need, release, steadily,
                  within)
 from shards import allow_splits, split
 from sockets import Socket
@@ -25,7 +25,7 @@ def wish(domain: Domain, user: str, pad: str, value: str, key: str) -> tuple[int
 
 def story(rig: Rig) -> str | None:
     alpha, beta = rig.domain("alpha.test", 1), rig.domain("beta.test", 1)
-    gamma = rig.domain("gamma.test", 1, release(LAST_RELEASE))
+    gamma = rig.domain("gamma.test", 1, release("0.5.0"))
     allow_splits(alpha)
     rig.federate()
     each(lambda pair: pair[0].add(pair[1]), [(alpha, "ann"), (beta, "bob"), (gamma, "cat")])
@@ -100,12 +100,12 @@ def story(rig: Rig) -> str | None:
         gamma.post("cat", plain, when)
         return None
 
-    if fault := fault_while_old("on the last release"):
+    if fault := fault_while_old("on 0.5.0"):
         return fault
     held = gamma.ask("cat", "POST", f"/conversations/{forced}/messages?wait=0", {"text": "held"},
                      "held")
     need(held[0] == 202, f"a post to a stopped copy gets {held}")
-    for launcher, when in (LATTICE, "midway"), (release(LAST_RELEASE), "after going back"):
+    for launcher, when in (LATTICE, "midway"), (release("0.5.0"), "after going back"):
         install(gamma.nodes[0], launcher)
         if fault := fault_while_old(when):
             return fault

@@ -1,7 +1,7 @@
-"""Domains catch up with each other after an outage, whichever of them runs the last release.
+"""Domains catch up with each other after an outage, whichever of them runs 0.5.0.
 
 Each of three domains hosts conversations for all, and posts while they are parted. Only the two of
-this release may use bundles. Every copy must end alike, and the last release must verify one that
+this release may use bundles. Every copy must end alike, and 0.5.0 must verify one that
 came in a bundle.
 
 Tags: quick
@@ -10,9 +10,9 @@ Tags: quick
 import re
 
 import links
-from rig import LAST_RELEASE, Domain, Rig, call, each, lattice, main, need, release, within
+from rig import Domain, Rig, call, each, lattice, main, need, release, within
 
-OLD = release(LAST_RELEASE)
+OLD = release("0.5.0")
 PADS, POSTS = 8, 3
 
 
