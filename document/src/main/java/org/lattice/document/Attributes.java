@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Attributes implements Comparable<Attributes> {
   public static final Attributes NONE = new Attributes(new byte[0], 0);
 
-  /** The key's length in one byte, and the value's in two. */
-  private static final int HEADER_BYTES = 3;
+  /** The key's length and the value's, in two bytes each. */
+  private static final int HEADER_BYTES = 4;
 
   /**
    * For each pair a header, the key and the value, in UTF-8. That is less than its weight, where
@@ -66,7 +66,7 @@ public final class Attributes implements Comparable<Attributes> {
     for (int i = 0; i < pairs.size(); i += 2) {
       byte[] key = pairs.get(i).getBytes(UTF_8);
       byte[] value = pairs.get(i + 1).getBytes(UTF_8);
-      packed.put((byte) key.length).putShort((short) value.length).put(key).put(value);
+      packed.putShort((short) key.length).putShort((short) value.length).put(key).put(value);
     }
     return new Attributes(packed.array(), pairs.size() / 2);
   }
@@ -118,9 +118,15 @@ public final class Attributes implements Comparable<Attributes> {
     return map.buildOrThrow();
   }
 
+  List<String> keys() {
+    List<String> keys = new ArrayList<>(size);
+    forEach((array, at, keyBytes, _) -> keys.add(new String(array, at, keyBytes, UTF_8)));
+    return keys;
+  }
+
   <E extends Exception> void forEach(PairReader<E> reader) throws E {
     for (int at = 0; at < pairs.length; at = next(at)) {
-      reader.read(pairs, at + HEADER_BYTES, pairs[at], valueBytes(at));
+      reader.read(pairs, at + HEADER_BYTES, lengthAt(at), valueBytes(at));
     }
   }
 
@@ -203,11 +209,15 @@ public final class Attributes implements Comparable<Attributes> {
   }
 
   private int valueAt(int pair) {
-    return pair + HEADER_BYTES + pairs[pair];
+    return pair + HEADER_BYTES + lengthAt(pair);
   }
 
   private int valueBytes(int pair) {
-    return pairs[pair + 1] << Byte.SIZE | Byte.toUnsignedInt(pairs[pair + 2]);
+    return lengthAt(pair + Short.BYTES);
+  }
+
+  private int lengthAt(int at) {
+    return pairs[at] << Byte.SIZE | Byte.toUnsignedInt(pairs[at + 1]);
   }
 
   private int next(int pair) {

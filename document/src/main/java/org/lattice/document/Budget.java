@@ -32,12 +32,16 @@ final class Budget {
       at += count;
     }
     check(items.size() + added.items(), Limits.MESSAGE_ITEMS, "characters in a message");
-    check(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
-    check(mergedAttributeBytes, Limits.MERGED_ATTRIBUTE_BYTES, "bytes formatted by one delta");
+    checkWork(touchedItems, mergedAttributeBytes);
     checkGrowth(totals, added.bytes());
     // Entry.of has the exact check; this one saves encoding an enormous entry to find out.
     Entry.checkSize(leastEntryBytes);
     return totals.plus((int) added.items(), added.attributeWeight());
+  }
+
+  static void checkWork(long touchedItems, long mergedAttributeBytes) throws Refusal {
+    check(touchedItems, Limits.TOUCHED_ITEMS, "characters changed by one delta");
+    check(mergedAttributeBytes, Limits.MERGED_ATTRIBUTE_BYTES, "bytes formatted by one delta");
   }
 
   static void checkGrowth(Totals totals, long bytes) throws Refusal {

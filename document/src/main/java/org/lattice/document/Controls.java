@@ -58,11 +58,11 @@ public final class Controls {
   }
 
   public static boolean isLocked(Document document, long message) {
-    return isLocked(document.ownAttributes(), message);
+    return isLocked(new StagedAttributes(document.ownAttributes()), message);
   }
 
   public static boolean restricts(Document document, Restriction what) {
-    return restricts(document.ownAttributes(), what);
+    return restricts(new StagedAttributes(document.ownAttributes()), what);
   }
 
   /** Whether the address is no owner's, while owners keep this to themselves. */
@@ -85,17 +85,21 @@ public final class Controls {
             || Arrays.stream(Restriction.values()).anyMatch(one -> one.key().equals(key)));
   }
 
-  static boolean restricts(Attributes attributes, Restriction what) {
-    return attributes.hasControls() && attributes.get(what.key()) != null;
+  static boolean restricts(StagedAttributes attributes, Restriction what) {
+    return attributes.hasControls() && attributes.has(what.key());
   }
 
-  private static boolean isLocked(Attributes attributes, long message) {
-    return attributes.hasControls() && attributes.get(LOCK + message) != null;
+  private static boolean isLocked(StagedAttributes attributes, long message) {
+    return attributes.hasControls() && attributes.has(LOCK + message);
   }
 
   /** For an edit, or a deletion if that is null, by an editor or a contributor. */
   static void checkChange(
-      Attributes attributes, String author, Role role, MessageInfo message, Op.@Nullable Edit edit)
+      StagedAttributes attributes,
+      String author,
+      Role role,
+      MessageInfo message,
+      Op.@Nullable Edit edit)
       throws Refusal {
     if (isLocked(attributes, message.id())) {
       throw forbidden("That message is locked, so only an owner may change it.");
@@ -114,13 +118,14 @@ public final class Controls {
   }
 
   /** For an editor or a contributor. Either may remove a plain attribute that is not set. */
-  static void checkSetting(Attributes attributes, Role role, Op.SetAttribute set) throws Refusal {
+  static void checkSetting(StagedAttributes attributes, Role role, Op.SetAttribute set)
+      throws Refusal {
     String key = set.key();
     if (isKey(key)) {
       throw forbidden(
           "Only an owner may lock messages, ban people, set retention, or choose what only owners may do.");
     }
-    if (set.value().isEmpty() && attributes.get(key) == null) {
+    if (set.value().isEmpty() && !attributes.has(key)) {
       return;
     }
     if (role == Role.CONTRIBUTOR) {

@@ -30,7 +30,7 @@ final class Draft {
 
   private final Budget budget = new Budget();
   private final @Nullable ErasedMessages erased;
-  private Attributes attributes;
+  private final StagedAttributes attributes;
   private Totals totals;
 
   /** Null once the author has left. */
@@ -53,7 +53,7 @@ final class Draft {
       view.startMisplacing();
     }
     this.stamp = new Stamp(head + 1, writer.index, view);
-    this.attributes = conversation.attributes;
+    this.attributes = new StagedAttributes(conversation.attributes);
     this.totals = conversation.totals;
   }
 
@@ -155,11 +155,7 @@ final class Draft {
         if (authorRole != Role.OWNER) {
           Controls.checkSetting(attributes, authorRole, set);
         }
-        attributes = attributes.with(Attributes.of(set.key(), set.value()));
-        int controls = attributes.controls();
-        Budget.check(controls, Limits.CONTROLS, "locks and restrictions in a conversation");
-        Budget.check(
-            attributes.size() - controls, Limits.ATTRIBUTES, "attributes of a conversation");
+        attributes.set(set);
       }
     }
     return op;
@@ -283,7 +279,7 @@ final class Draft {
     if (erased != null) {
       conversation.writers.erased = erased;
     }
-    conversation.attributes = attributes;
+    conversation.attributes = attributes.result();
     conversation.totals = totals;
     conversation.writers.advance(writer, delta, stamp);
   }

@@ -46,6 +46,12 @@ public final class Limits {
   /** A conversation's {@link Controls}, besides its other attributes. */
   public static final int CONTROLS = 1024;
 
+  /**
+   * The characters of an address in a ban. Release 0.6.0 cannot replay a longer one, and may follow
+   * any conversation of rule level 2.
+   */
+  public static final int BANNED_ADDRESS = 122;
+
   /** In one conversation. */
   public static final int GROUPS_OF_A_DOMAIN = 32;
 

@@ -1,5 +1,6 @@
 package org.lattice.document;
 
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,9 @@ final class RoleChanges {
 
   /** By domain, how many more groups it has than before. */
   private final Map<String, Integer> moreGroups = new HashMap<>();
+
+  /** Finding out can walk all the participants, and a delta can ask thousands of times. */
+  private final Map<Role, Boolean> takeOvers = new EnumMap<>(Role.class);
 
   private int count;
   private int owners;
@@ -38,7 +42,10 @@ final class RoleChanges {
       throws Refusal {
     boolean own = address.equals(author);
     boolean takesOver =
-        own && role == Role.OWNER && actor != Role.OWNER && participants.mayTakeOver(actor);
+        own
+            && role == Role.OWNER
+            && actor != Role.OWNER
+            && takeOvers.computeIfAbsent(actor, participants::mayTakeOver);
     if (actor == Role.READER && !takesOver && !(own && role == null)) {
       throw Draft.onlyReads();
     }

@@ -17,6 +17,12 @@ final class Styles {
   /** Older styles are listed again, not searched, so that no writer can make a format slow. */
   private static final int SEARCHED = 4;
 
+  /**
+   * A change of one item assigns all of its leaf again, so heavier attributes are then found only
+   * by their instance.
+   */
+  private static final int COMPARED_WEIGHT = 256;
+
   static final int STYLE_BYTES = 56;
 
   private final Attributes[] byNumber;
@@ -32,7 +38,7 @@ final class Styles {
     int count = 1;
     for (int i = 0; i < attributes.length; i++) {
       if (items[i] >= 0) {
-        int number = find(used, count, attributes[i]);
+        int number = find(used, count, attributes[i], attributes[i].weight() <= COMPARED_WEIGHT);
         if (number == count) {
           used[count++] = attributes[i];
         }
@@ -44,7 +50,7 @@ final class Styles {
 
   /** Gives attributes to some live items that have none, and returns the styles afterwards. */
   Styles add(int[] items, int from, int to, Attributes attributes) {
-    int number = find(byNumber, byNumber.length, attributes);
+    int number = find(byNumber, byNumber.length, attributes, true);
     if (number == byNumber.length) {
       number = Math.min(beside(items, from - 1, -1, attributes), beside(items, to, 1, attributes));
     }
@@ -74,12 +80,13 @@ final class Styles {
   }
 
   /** Returns {@code count} for a new style. */
-  private static int find(Attributes[] styles, int count, Attributes attributes) {
+  @SuppressWarnings("ReferenceEquality")
+  private static int find(Attributes[] styles, int count, Attributes attributes, boolean byValue) {
     if (attributes.isEmpty()) {
       return 0;
     }
     for (int number = count - 1; number > 0 && number >= count - SEARCHED; number--) {
-      if (styles[number].equals(attributes)) {
+      if (styles[number] == attributes || (byValue && styles[number].equals(attributes))) {
         return number;
       }
     }

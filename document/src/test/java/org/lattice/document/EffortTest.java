@@ -1,8 +1,11 @@
 package org.lattice.document;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +39,32 @@ class EffortTest {
     }
 
     assertThat(host.conversation.effort(ONE_WORD)).isGreaterThan(5 * 8000 / 16);
+  }
+
+  @Test
+  void noDeltaClaimsMoreThanOneMayDo() throws Exception {
+    Op.Edit claim = new Op.Edit(Host.ROOT, nCopies(9000, new Step.Delete(0, 4_000_000)));
+
+    assertThat(Host.withText("x").conversation.effort(List.of(claim))).isLessThan(25_000_000);
+  }
+
+  @Test
+  void aFormatCountsWhatEarlierOperationsHeapedOnItsItems() throws Exception {
+    List<Op> heaping =
+        IntStream.range(0, 4000)
+            .<Op>mapToObj(n -> Host.edit(new Step.Format(0, 1, Attributes.of("k" + n, "1"))))
+            .toList();
+
+    assertThat(Host.withText("x").conversation.effort(heaping)).isGreaterThan(4000 * 2000 / 2);
+  }
+
+  @Test
+  void settingAnAttributeCountsTheOthers() throws Exception {
+    Host host = Host.withText("x");
+    host.submit(Host.ALICE, new Op.SetAttribute("long", "x".repeat(8000)));
+
+    assertThat(host.conversation.effort(List.of(new Op.SetAttribute("title", "T"))))
+        .isGreaterThanOrEqualTo(8000 / 16);
   }
 
   private static Host allBold(boolean reloaded) throws Exception {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
+import org.lattice.document.Excess;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
 import org.lattice.document.WriterId;
@@ -456,7 +457,7 @@ final class SubmittedRun {
       if (quotas.strangers.limits(delta, session.tokenKey()) && !mayInvite(delta, document)) {
         break;
       }
-      if (!mayWish(delta, document)) {
+      if (!isWithinLimits(delta, document) || !mayWish(delta, document)) {
         break;
       }
       send(delta, document);
@@ -477,6 +478,15 @@ final class SubmittedRun {
       deny(delta.number(), seenVersion(document), Strangers.CODE, reason);
     }
     return false;
+  }
+
+  /** The host, or this shard's leader, may run a release that such a delta would end. */
+  private boolean isWithinLimits(Delta delta, Conversation document) {
+    var excess = Excess.of(delta);
+    if (excess != null && delta.number() == document.lastNumber(writer) + 1) {
+      deny(delta.number(), seenVersion(document), excess.code(), excess.getMessage());
+    }
+    return excess == null;
   }
 
   /** A host refuses a wish that it cannot grant, unless it does not know of rule levels yet. */

@@ -5,12 +5,10 @@ import static org.lattice.document.Refusal.EXISTS;
 import java.util.HashMap;
 import java.util.Map;
 import org.lattice.document.Delta;
+import org.lattice.document.Refusal;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.Refusals;
-import org.lattice.domain.ledger.Rounds;
-import org.lattice.domain.proto.LedgerProto.Command;
 
 /**
  * Lets only one writer create a conversation. To a document, an owner's second creation is an
@@ -18,15 +16,13 @@ import org.lattice.domain.proto.LedgerProto.Command;
  */
 final class Creations {
   private final Ledger ledger;
-  private final Rounds rounds;
   private final Intake intake;
 
   /** By conversation, the creator whose delta is on its way into the log. */
   private final Map<String, WriterId> underWay = new HashMap<>();
 
-  Creations(Ledger ledger, Rounds rounds, Intake intake) {
+  Creations(Ledger ledger, Intake intake) {
     this.ledger = ledger;
-    this.rounds = rounds;
     this.intake = intake;
   }
 
@@ -49,9 +45,7 @@ final class Creations {
     if (ledger.documents().of(copy).lastNumber(writer) > 0) {
       intake.offer(copy, delta); // A repeat gets its first answer.
     } else if (intake.isOpen(copy)) {
-      var refusal = Refusals.refusal(copy, delta, EXISTS, copy.id() + " exists already.");
-      rounds.add(Command.newBuilder().setConversation(copy.id()).setRefusal(refusal).build());
-      intake.keep(copy, delta);
+      intake.refuse(copy, delta, new Refusal(EXISTS, copy.id() + " exists already."));
     }
   }
 

@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
+import org.lattice.document.Excess;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
+import org.lattice.document.Refusal;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.budget.Commons;
 import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannels;
@@ -122,6 +126,7 @@ final class Intake implements Rounds.Source {
   private long bytes;
   private long lastPasteTurn;
   private long restEndNanos;
+  private @Nullable Key restingFor;
   private long leftWaitingNanos;
 
   private record Key(String conversation, WriterId writer) {}
@@ -258,6 +263,13 @@ final class Intake implements Rounds.Source {
     queue.proposed = Math.max(queue.proposed, saved);
     queue.received = Math.max(queue.received, saved);
     long number = delta.number();
+    Refusal excess = number > queue.received ? Excess.of(delta) : null;
+    if (excess != null) {
+      if (number == saved + 1) {
+        refuse(copy, delta, excess);
+      }
+      return null;
+    }
     boolean early =
         number == 1
             && follows != null
@@ -364,9 +376,22 @@ final class Intake implements Rounds.Source {
     term.rounds().add(command(copy.id(), order(delta, 0).build()));
   }
 
+  /** Logs a refusal that no replica has to decide, and behind it the text of a local author. */
+  void refuse(ConversationCopy copy, Delta delta, Refusal cause) {
+    var refusal = Refusals.refusal(copy, delta, cause.code(), cause.getMessage());
+    term.rounds().add(Command.newBuilder().setConversation(copy.id()).setRefusal(refusal).build());
+    if (Names.isAt(delta.writer().author(), copy.host())) {
+      keep(copy, delta);
+    }
+  }
+
   /** The writer's later deltas will never be applied. */
   void refused(ConversationCopy copy, WriterId writer) {
     answered(copy, writer);
+    if (new Key(copy.id(), writer).equals(restingFor) && !mayEdit(copy, writer.author())) {
+      restEndNanos = term.loop().nanos(); // None of the work that it claimed was done.
+      rest.after(0);
+    }
     Sender sender = senders.get(Names.domainOf(writer.author()));
     WriterQueue queue = sender == null ? null : sender.queues.remove(new Key(copy.id(), writer));
     if (queue == null) {
@@ -380,6 +405,14 @@ final class Intake implements Rounds.Source {
       }
     }
     queue.sender.ready.remove(queue);
+  }
+
+  private boolean mayEdit(ConversationCopy copy, String author) {
+    if (copy.unloadedWeight() > 0) {
+      return true; // Finding out is not worth a load.
+    }
+    Role role = term.ledger().documents().of(copy).mostRole(author);
+    return role != null && role != Role.READER;
   }
 
   @Override
@@ -508,6 +541,7 @@ final class Intake implements Rounds.Source {
         long restNanos =
             queue.waiting.firstEntry().getValue().work() * SECOND / WORK_BYTES_PER_SECOND;
         restEndNanos = term.loop().nanos() + restNanos;
+        restingFor = new Key(queue.conversation, queue.writer);
         rest.after(restNanos);
       }
       Waiting next = take(queue);

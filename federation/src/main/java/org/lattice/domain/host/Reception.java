@@ -61,7 +61,7 @@ public final class Reception implements Ledger.Listener {
     this.signerGate = signerGate;
     this.links = links;
     this.intake = new Intake(term, time, links, publisher, takesEdits);
-    this.creations = new Creations(term.ledger(), term.rounds(), intake);
+    this.creations = new Creations(term.ledger(), intake);
     this.refusalSender = new Batcher(term.loop(), 0, this::sendRefusals);
   }
 

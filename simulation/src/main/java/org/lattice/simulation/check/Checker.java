@@ -138,6 +138,8 @@ public final class Checker implements Observer {
       history.refusedByHost(writer, refusal.getNumber(), verdict);
     } else if (refusal.getCode().equals(Refusal.OUTDATED)) {
       history.wishRefused(writer, refusal.getNumber());
+    } else if (refusal.getCode().equals(Refusal.TOO_LARGE)) {
+      history.excessRefused(writer, refusal.getNumber());
     } else if (refusal.getCode().equals(Refusal.NOT_PARTICIPANT)
         && history.groups().isUsed()
         && teams.wasRestored(ledger.domain())) {

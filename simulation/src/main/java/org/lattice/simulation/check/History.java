@@ -23,6 +23,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.ErasedMessages;
+import org.lattice.document.Excess;
 import org.lattice.document.Group;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
@@ -316,6 +317,13 @@ public final class History {
     refuseAtHome(writer, number);
   }
 
+  /** So may it refuse a delta that no host could take. Any other must be the host's refusal. */
+  void excessRefused(WriterId writer, long number) {
+    if (!Names.isServer(writer.author()) && Excess.of(sent(writer, number)) != null) {
+      refuseAtHome(writer, number);
+    }
+  }
+
   private void refuseAtHome(WriterId writer, long number) {
     if (refusedFrom.putIfAbsent(writer, number) == null) {
       refusedAtHome.add(writer);
@@ -559,6 +567,9 @@ public final class History {
           || (code.equals(Refusal.FORBIDDEN) && wish.now() && !byOwner)) {
         return true;
       }
+    }
+    if (code.equals(Refusal.TOO_LARGE) && Excess.of(delta) != null) {
+      return true; // It is refused before any check that could give another code.
     }
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;
