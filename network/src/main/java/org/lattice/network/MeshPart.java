@@ -87,14 +87,20 @@ final class MeshPart implements Mesh {
     return peers.computeIfAbsent(other, Peer::new);
   }
 
-  private static void checkLength(byte[] message) {
-    if (message.length > TcpSiblings.MAX_MESSAGE_BYTES) {
-      throw new IllegalArgumentException("a message of " + message.length + " bytes is too long");
+  /** A longer one is lost, as any may be, and reported as its sender's bug. */
+  private boolean fits(byte[] message) {
+    boolean fits = message.length <= TcpSiblings.MAX_MESSAGE_BYTES;
+    if (!fits) {
+      loop.survive(
+          new IllegalArgumentException("dropped a message of " + message.length + " bytes"));
     }
+    return fits;
   }
 
   void send(int channel, int to, byte[] message) {
-    checkLength(message);
+    if (!fits(message)) {
+      return;
+    }
     if (Mesh.nodeOf(to) != Mesh.nodeOf(address)) {
       if (!node.isCut()) {
         peer(to).send(channel, message);
@@ -179,7 +185,9 @@ final class MeshPart implements Mesh {
         return;
       }
       byte[] wrapped = Trunk.wrap(part, Mesh.partOf(to), message);
-      checkLength(wrapped);
+      if (!fits(wrapped)) {
+        return;
+      }
       byTrunk.put(number, to);
       if (toTrunk == null) {
         toTrunk = new Handover(loop, trunk.loop());

@@ -281,6 +281,13 @@ class TcpSiblingsTest {
   }
 
   @Test
+  void aLongerMessageIsLostAndEndsNothing() throws Exception {
+    Message after = message(0, 1, 100);
+    nodes.get(0).send(1, message(0, 1, TcpSiblings.MAX_MESSAGE_BYTES + 1), after);
+    assertThat(next(nodes.get(1).inbox)).isEqualTo(after);
+  }
+
+  @Test
   void aFloodedChannelDropsItsExcessAndSparesTheOthers() throws Exception {
     Message[] flood = new Message[100];
     Arrays.fill(flood, message(0, 1, 1 << 20));

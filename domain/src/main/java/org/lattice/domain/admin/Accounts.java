@@ -3,8 +3,10 @@ package org.lattice.domain.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Doubts;
 import org.lattice.domain.account.Tokens;
 import org.lattice.domain.call.EndedTokenException;
+import org.lattice.domain.call.OversizedException;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
@@ -181,7 +184,7 @@ public final class Accounts {
     }
   }
 
-  /** Gives accounts display names, or with an empty one none. It changes all of them or none. */
+  /** Gives accounts display names, or with an empty one none. A mistake changes none. */
   public CompletableFuture<Void> rename(Map<String, String> names) {
     return AccountLog.change(
             domain,
@@ -195,7 +198,19 @@ public final class Accounts {
                   });
               return true;
             })
-        .thenAccept(_ -> {});
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof OversizedException && names.size() > 1
+                    ? renameInHalves(List.copyOf(names.entrySet()))
+                    : failedFuture(failure));
+  }
+
+  /** Each word of a name takes a row, and each ideograph begins a word. */
+  private CompletableFuture<Void> renameInHalves(List<Map.Entry<String, String>> names) {
+    int half = names.size() / 2;
+    return rename(ImmutableMap.copyOf(names.subList(0, half)))
+        .thenCompose(_ -> rename(ImmutableMap.copyOf(names.subList(half, names.size()))));
   }
 
   /** Takes away the password and every token. This settles a lock. */

@@ -354,6 +354,9 @@ final class Crossing {
         link.flush();
       }
       link.out().mergeFrom(packet);
+      if (packet.getHostWordsCount() > 0) {
+        link.flushAfterLarge(packet.getSerializedSize());
+      }
     }
   }
 

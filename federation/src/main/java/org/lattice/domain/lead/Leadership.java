@@ -2,6 +2,7 @@ package org.lattice.domain.lead;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.NodeCalls;
+import org.lattice.domain.call.OversizedException;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
@@ -43,6 +45,10 @@ import org.lattice.replication.ReplicatedLog;
  */
 public final class Leadership implements Ledger.Listener {
   private static final int NOTE_BYTES = 1 << 20;
+
+  /** Another shard must be able to log a copy of its rows, together with a page of earlier ones. */
+  private static final int MOST_REQUEST_BYTES = 6 << 20;
+
   private static final int MOST_EARLY_NOTES = 64;
   private static final long REQUEST_NANOS = 10 * SECOND;
   private static final long HEALTH_NANOS = 250 * MILLI;
@@ -186,7 +192,8 @@ public final class Leadership implements Ledger.Listener {
 
   /**
    * Completes when this node has applied the command. It is sent again only once it is sure that a
-   * change of leader has lost it, so it is applied at most once.
+   * change of leader has lost it, so it is applied at most once. This and the three below fail with
+   * {@link OversizedException} if it is too large to log.
    */
   public CompletableFuture<Void> request(Command command) {
     return insist(command).thenAccept(_ -> {});
@@ -216,6 +223,9 @@ public final class Leadership implements Ledger.Listener {
   }
 
   private CompletableFuture<Outcome> await(Command command, Consumer<Command> way) {
+    if (command.getSerializedSize() > MOST_REQUEST_BYTES) {
+      return failedFuture(new OversizedException());
+    }
     long ticket = loop.random().nextLong() | 1;
     CompletableFuture<Outcome> done = new CompletableFuture<>();
     requests.put(ticket, done);

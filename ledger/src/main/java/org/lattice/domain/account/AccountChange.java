@@ -27,6 +27,9 @@ import org.lattice.platform.Store;
  * tokens that it ended. Reads do not see the change's own writes.
  */
 public final class AccountChange {
+  /** An operator can make any number of tokens, and a change must fit a log entry. */
+  private static final int MOST_SWEPT = 10_000;
+
   private final Store store;
   private final long nowMillis;
   private final AccountRows guarded;
@@ -156,17 +159,13 @@ public final class AccountChange {
     }
   }
 
-  /** Deletes an account's tokens of earlier generations, which are invalid already. */
+  /** Deletes some of an account's tokens of earlier generations, which are invalid already. */
   public void sweep(String name) {
     long generation = unguarded().get(name).getGeneration();
-    unguarded()
-        .tokens(name)
-        .forEach(
-            (key, token) -> {
-              if (token.getGeneration() < generation) {
-                end(key);
-              }
-            });
+    unguarded().tokens(name).entrySet().stream()
+        .filter(token -> token.getValue().getGeneration() < generation)
+        .limit(MOST_SWEPT)
+        .forEach(token -> end(token.getKey()));
   }
 
   /** The change counts as made only once no earlier leader can still admit a token. */

@@ -23,7 +23,8 @@ import org.lattice.replication.ReplicatedLog;
 
 /**
  * The leader's way to change the ledger: commands wait for the next round, and a round is one log
- * entry. While the leadership lasts, commands are applied in the order added.
+ * entry. While the leadership lasts, commands are applied in the order added. One that fits no
+ * entry is lost, as at the end of a leadership, and reported as the bug of whoever made it.
  */
 public final class Rounds {
   /**
@@ -57,6 +58,10 @@ public final class Rounds {
   private static final long LONGEST_PAUSE_NANOS = SECOND;
 
   private static final int ROUND_BYTES = 2 << 20;
+
+  /** With a round's own fields, it fills a log entry. */
+  private static final int MOST_COMMAND_BYTES = ReplicatedLog.MAX_ENTRY_BYTES - 1024;
+
   private static final int BULK_ROOM_BYTES = 128 << 10;
   private static final int OVERLOADED_BYTES = 16 << 20;
 
@@ -75,6 +80,7 @@ public final class Rounds {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposed> unapplied = new ArrayDeque<>();
   private final List<Source> sources = new ArrayList<>();
+  private final Reservations reservations;
   private int format;
   private long waitingBytes;
   private long quickestNanos;
@@ -111,6 +117,7 @@ public final class Rounds {
     this.log = log;
     this.leastGapNanos = leastGapNanos;
     this.gapNanos = leastGapNanos;
+    this.reservations = new Reservations(loop, this);
     this.load = new Load(loop);
     this.traced = loop.meters().trace().group();
     this.proposedNanos = loop.nanos();
@@ -132,6 +139,10 @@ public final class Rounds {
 
   public void register(Source source) {
     sources.add(source);
+  }
+
+  public Reservations reservations() {
+    return reservations;
   }
 
   public void add(Command command) {
@@ -166,7 +177,8 @@ public final class Rounds {
 
   /** Passes the waiting commands, and any hold. The task runs once it is applied, or refused. */
   public void proposeAlone(Command command, Runnable over) {
-    if (log.propose(Stored.round(format, List.of(command.toByteString()), loop.wallMillis()))) {
+    ByteString bytes = command.toByteString();
+    if (fits(bytes) && log.propose(Stored.round(format, List.of(bytes), loop.wallMillis()))) {
       unapplied.add(new Proposed(loop.nanos(), new ArrayList<>(List.of(over))));
     } else {
       over.run();
@@ -298,7 +310,19 @@ public final class Rounds {
     return unapplied.size() < MOST_QUEUED + quickestNanos / Math.max(MILLI, gapNanos);
   }
 
+  private boolean fits(ByteString command) {
+    boolean fits = command.size() <= MOST_COMMAND_BYTES;
+    if (!fits) {
+      loop.survive(
+          new IllegalArgumentException("dropped a command of " + command.size() + " bytes"));
+    }
+    return fits;
+  }
+
   private void enqueue(ByteString command, @Nullable Runnable applied) {
+    if (!fits(command)) {
+      return;
+    }
     waiting.add(new Waiting(command, applied, loop.nanos()));
     waitingBytes += command.size();
     room.holds(waitingBytes);
@@ -318,12 +342,13 @@ public final class Rounds {
     for (Source source : sources) {
       more |= source.addSlice();
     }
+    reservations.begin();
     traced.pass(Probe.PROPOSED, 0);
     List<ByteString> commands = new ArrayList<>(waiting.size());
     List<Runnable> callbacks = new ArrayList<>(0);
     long bytes = 0;
     for (Waiting next : waiting) {
-      if (bytes >= ROUND_BYTES) {
+      if (bytes >= ROUND_BYTES || (bytes > 0 && next.command().size() > ROUND_BYTES)) {
         break;
       }
       commands.add(next.command());

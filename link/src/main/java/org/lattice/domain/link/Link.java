@@ -31,6 +31,9 @@ import org.lattice.trust.Signer;
 public final class Link implements PeerChannel {
   private static final int OFFERS_PER_SECOND = 20;
 
+  /** The rest of a frame is for its header and its seal. */
+  private static final int MOST_PACKET_BYTES = RelayPort.MAX_FRAME_BYTES - (64 << 10);
+
   private static final int TIMED_BYTES = 2 << 10;
   private static final long JUST_BACK_NANOS = 5 * Nanos.SECOND;
 
@@ -275,6 +278,9 @@ public final class Link implements PeerChannel {
     }
     links.handler().sending(this, builder);
     Packet packet = builder.build();
+    if (restartsFor(packet.getSerializedSize())) {
+      return;
+    }
     Tracing.mark(loop, Probe.LEFT, packet, peer);
     if (Packets.holdsOnlyCursors(packet)) {
       connection.sendUnnumbered(packet.toByteString());
@@ -304,6 +310,9 @@ public final class Link implements PeerChannel {
     links.handler().sending(this, builder);
     Tracing.mark(loop, Probe.LEFT, builder, peer);
     ByteString packet = builder.build().toByteString();
+    if (restartsFor(packet.size())) {
+      return;
+    }
     long now = loop.nanos();
     boolean streams =
         traffic == Traffic.BULK || pace.continuesStream(packet.size(), roundTripNanos(), now);
@@ -323,6 +332,18 @@ public final class Link implements PeerChannel {
       }
     }
     connection.send(packet, traffic, copies, report);
+  }
+
+  /** A packet that fits no frame must get no number, since all later ones would wait for it. */
+  private boolean restartsFor(int packetBytes) {
+    if (packetBytes <= MOST_PACKET_BYTES) {
+      return false;
+    }
+    restart();
+    loop.survive(
+        new IllegalArgumentException(
+            "dropped a packet of %d bytes for %s".formatted(packetBytes, peer)));
+    return true;
   }
 
   @Override

@@ -62,6 +62,13 @@ public interface PeerChannel {
   /** Sends the live packet now. */
   void flush();
 
+  /** For after an item of this size, if so many could come in one turn that they fit no frame. */
+  default void flushAfterLarge(int bytes) {
+    if (bytes > 2 << 10) {
+      flush();
+    }
+  }
+
   /** Has a source make packets at the link's pace, until it has no more or the connection ends. */
   void addSource(PacedSender.Source source, Traffic traffic);
 
