@@ -59,7 +59,12 @@ public final class ErasureMark {
   /** What would be erased after a mark of these messages that follows a version. */
   public static ErasedMessages after(Conversation conversation, List<Long> messages, long version)
       throws Refusal {
-    ErasedMessages before = conversation.erased();
+    return after(conversation, conversation.erased(), messages, version);
+  }
+
+  static ErasedMessages after(
+      Conversation conversation, ErasedMessages before, List<Long> messages, long version)
+      throws Refusal {
     long first = version;
     for (long id : messages) {
       long erased = before.through(id);

@@ -83,8 +83,8 @@ abstract class CallStory {
   }
 
   /** Makes the change as Alice, and runs until the host has saved it. */
-  final void save(Op op) {
-    var change = new Change.Plain(List.of(op));
+  final void save(Op... ops) {
+    var change = new Change.Plain(List.of(ops));
     String key = "at " + federation.scheduler().nanos();
     assertThat(await(write(ALICE, key).apply(PAD, change))).isInstanceOf(Outcome.Saved.class);
   }

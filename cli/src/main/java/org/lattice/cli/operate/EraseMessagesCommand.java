@@ -72,7 +72,9 @@ public final class EraseMessagesCommand extends DomainCommand {
       throw new IOException("nothing is erased. Repeat this with --yes");
     }
     long left =
-        results.stream().filter(one -> one.body() == null || one.body().forOwners() > 0).count();
+        results.stream()
+            .filter(one -> one.body() == null || count(one.body()) > one.body().erased())
+            .count();
     if (left > 0) {
       out().println(left + " conversations still have some.");
     }
@@ -105,7 +107,7 @@ public final class EraseMessagesCommand extends DomainCommand {
       return new Result(id, node.erase(id, which, !confirmed), "");
     } catch (AdminClient.RefusedException e) {
       // One that has been erased whole has nothing left.
-      var none = new MessageErasureBody(id, 0, 0, 0, null, Map.of());
+      var none = new MessageErasureBody(id, 0, 0, 0, 0, null, null, Map.of(), null);
       return new Result(id, e.status() == 404 ? none : null, String.valueOf(e.getMessage()));
     } catch (IOException e) {
       return new Result(id, null, String.valueOf(e.getMessage()));
@@ -113,7 +115,7 @@ public final class EraseMessagesCommand extends DomainCommand {
   }
 
   private static int count(MessageErasureBody body) {
-    return body.erased() + body.erasable() + body.forOwners();
+    return body.erased() + body.erasable() + body.forOwners() + body.changed();
   }
 
   private void print(Result result) {

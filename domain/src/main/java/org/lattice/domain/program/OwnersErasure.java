@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
@@ -33,7 +34,21 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
 
   /** With {@code erase} false, it says what that would do, or how the domains stand after it. */
   public CompletableFuture<ErasureReport> messages(MessageChoice choice, boolean erase) {
-    return ask(ErasureRequest.newBuilder().setErase(erase).setMessages(choice));
+    return messages(choice, erase, 0, "");
+  }
+
+  /**
+   * The same, of the messages as they were at a version. With 0, that is the present one, or the
+   * one at which a call with the same key was first answered.
+   */
+  public CompletableFuture<ErasureReport> messages(
+      MessageChoice choice, boolean erase, long version, String key) {
+    return ask(
+        ErasureRequest.newBuilder()
+            .setErase(erase)
+            .setMessages(choice)
+            .setVersion(version)
+            .setKey(ByteString.copyFromUtf8(key)));
   }
 
   /**
@@ -118,7 +133,7 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
           throw new DeniedException(
               Refusal.FORBIDDEN,
               report.getRequest().hasMessages()
-                  ? "Only an owner may erase that. Others may erase their own messages for a day, unless those are locked or someone else has edited them."
+                  ? "Only an owner may erase that. Others may erase their own messages for a day, unless those are locked or someone else has written in them."
                   : "Only an owner may erase a conversation.");
       case NO_MESSAGE -> throw new DeniedException(Refusal.NO_MESSAGE, "There is no such message.");
       case TOO_LARGE ->
@@ -126,7 +141,9 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
       case CHANGED ->
           throw new DeniedException(
               DeniedException.CHANGED,
-              "It has changed since its successor was made, so nothing is erased.");
+              report.getRequest().hasMessages()
+                  ? "Its host does not have that version, so nothing is erased."
+                  : "It has changed since its successor was made, so nothing is erased.");
       case OUTDATED -> throw new DeniedException(Refusal.OUTDATED, reasonOf(conversation, report));
       case NOT_FOUND, UNRECOGNIZED -> throw DeniedException.notFound(conversation);
     };

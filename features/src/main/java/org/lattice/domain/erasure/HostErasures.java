@@ -1,17 +1,21 @@
 package org.lattice.domain.erasure;
 
+import static java.util.Comparator.comparing;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.ErasureMark;
 import org.lattice.document.Names;
@@ -34,8 +38,11 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 
 /** A host's part: it decides an erasure, tells each member until that has answered, and reports. */
 final class HostErasures {
-
   private static final long POLL_NANOS = SECOND;
+  private static final int MOST_OWNERS = 2000;
+
+  /** Its report repeats it. */
+  private static final int MOST_REQUEST_BYTES = 32 << 10;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -59,11 +66,48 @@ final class HostErasures {
   void ask(String conversation, ErasureRequest request, Consumer<ErasureReport> answers) {
     Consumer<ErasureReport.Builder> answer =
         report -> answers.accept(report.setRequest(request).build());
-    ConversationCopy copy = ledger.conversation(conversation);
     if (request.hasMessages()) {
-      messages.ask(copy, request, () -> states(copy), answer);
+      messages.ask(conversation, request, () -> states(conversation), answer);
+    } else if (admit(conversation, request, answer) == null) {
       return;
+    } else if (!request.getErase()) {
+      var _ = states(conversation).thenAccept(answer);
+    } else if (request.getBy().equals(Erasures.OPERATOR)) {
+      close(conversation, request, answer);
+    } else {
+      term.rounds()
+          .reservations()
+          .reserve(
+              conversation,
+              () -> {
+                close(conversation, request, answer);
+                return false;
+              });
     }
+  }
+
+  private void close(
+      String conversation, ErasureRequest request, Consumer<ErasureReport.Builder> answer) {
+    Conversation document = admit(conversation, request, answer);
+    if (document != null) {
+      term.close(
+          conversation,
+          term.decide(ledger.conversation(conversation), request.getBy())
+              .addAllOwners(owners(document, request.getBy()))
+              .setIfUnchanged(request.getVersion() != 0),
+          () -> {
+            var _ = admit(conversation, request, answer);
+          });
+    }
+  }
+
+  /** The document, if the caller may erase it. Otherwise it answers, unless it cannot judge. */
+  private @Nullable Conversation admit(
+      String conversation, ErasureRequest request, Consumer<ErasureReport.Builder> answer) {
+    if (!ledger.holds(conversation)) {
+      return null;
+    }
+    ConversationCopy copy = ledger.conversation(conversation);
     ErasureRow row = term.erasures().of(conversation);
     boolean operator = request.getBy().equals(Erasures.OPERATOR);
     if (row != null) {
@@ -71,11 +115,11 @@ final class HostErasures {
           operator || row.getOwnersList().contains(request.getBy())
               ? term.erasures().report(conversation, row, term.provenMillis())
               : refusal(ErasureReport.Refusal.NOT_FOUND));
-      return;
+      return null;
     }
     boolean loadable = ledger.documents().canLoad(copy);
     if (term.isUnsure(copy) || (loadable ? !ledger.cache().hasRoomFor(copy) : !operator)) {
-      return;
+      return null;
     }
     // An operator can be rid of one that is too large to load. Its owners then see no report.
     Conversation document =
@@ -85,27 +129,31 @@ final class HostErasures {
       answer.accept(
           refusal(
               role == null ? ErasureReport.Refusal.NOT_FOUND : ErasureReport.Refusal.NOT_OWNER));
-    } else if (request.getVersion() != 0 && request.getVersion() != copy.version()) {
-      answer.accept(refusal(ErasureReport.Refusal.CHANGED));
-    } else if (request.getErase()) {
-      Set<String> owners = Maps.filterValues(document.participants(), Role.OWNER::equals).keySet();
-      term.close(
-          conversation,
-          term.decide(copy, request.getBy())
-              .addAllOwners(owners)
-              .setIfUnchanged(request.getVersion() != 0),
-          () -> ask(conversation, request, answers));
-    } else {
-      var _ =
-          states(copy)
-              .thenAccept(all -> answer.accept(ErasureReport.newBuilder().putAllDomains(all)));
+      return null;
     }
+    if (request.getVersion() != 0 && request.getVersion() != copy.version()) {
+      answer.accept(refusal(ErasureReport.Refusal.CHANGED));
+      return null;
+    }
+    return document;
+  }
+
+  /** Those who may read the report later: whoever erases, and then first those who can ask. */
+  private List<String> owners(Conversation document, String by) {
+    Comparator<String> order =
+        comparing((String owner) -> !owner.equals(by))
+            .thenComparing(owner -> !Names.isAt(owner, ledger.domain()))
+            .thenComparing(owner -> !ledger.federatesWith(Names.domainOf(owner)));
+    return Maps.filterValues(document.participants(), Role.OWNER::equals).keySet().stream()
+        .sorted(order)
+        .limit(MOST_OWNERS)
+        .toList();
   }
 
   /** Whether each member would erase. */
-  private CompletableFuture<Map<String, ErasureState>> states(ConversationCopy copy) {
-    Poll poll = poll(copy);
-    return poll.over().thenApply(_ -> poll.domains());
+  private CompletableFuture<ErasureReport.Builder> states(String conversation) {
+    Poll poll = poll(ledger.conversation(conversation));
+    return poll.over().thenApply(_ -> term.erasures().naming(poll.domains()));
   }
 
   void receive(PeerChannel link, Packet packet) {
@@ -201,7 +249,8 @@ final class HostErasures {
     String by = request.getBy();
     if (!(Names.isAddress(by) || Names.isServer(by)) || !Names.isAt(by, link.peer())) {
       link.blame("asked for an erasure in another domain's name");
-    } else if (request.getMessages().getIdsCount() > ErasureMark.MOST_MESSAGES) {
+    } else if (request.getMessages().getIdsCount() > ErasureMark.MOST_MESSAGES
+        || request.getSerializedSize() > MOST_REQUEST_BYTES) {
       link.blame("asked to erase too many messages at once");
     } else if (link.grants(1)) {
       Consumer<ErasureReport> answers =
@@ -210,6 +259,7 @@ final class HostErasures {
               notify(link.peer(), conversation);
             }
             link.out().addHostWordsBuilder().setConversation(conversation).setReport(report);
+            link.flushAfterLarge(report.getSerializedSize());
           };
       ledger
           .readAhead()

@@ -1,48 +1,46 @@
 package org.lattice.domain.erasure;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.ErasureMark;
+import org.lattice.document.ErasureSeries;
 import org.lattice.document.Limits;
-import org.lattice.document.MessageInfo;
-import org.lattice.document.Names;
-import org.lattice.document.Role;
 import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Reservations;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
-import org.lattice.protocol.proto.ErasureProto.ErasureState;
-import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 import org.lattice.protocol.proto.ErasureProto.MessageCounts;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 
-/** A host judges who may erase which messages, and marks them in the history. */
+/**
+ * A host erases the messages that a request is due. It judges the request while the conversation
+ * stands still, and answers from the marks that were then applied.
+ */
 final class MessageRequests {
-  /** An erasure takes the signatures off all that was written since, which is for an owner. */
-  private static final long AUTHORS_MILLIS = TimeUnit.DAYS.toMillis(1);
+  /** From this format on, a host remembers the version for each request's key. */
+  private static final int FIRST_FORMAT = 7;
 
   private static final int SALT_BYTES = 16;
 
   private final ErasureTerm term;
   private final Ledger ledger;
+  private final Reservations reservations;
 
   /** Those with a mark on its way into the log. Whoever asks meanwhile asks again. */
   private final Set<String> marking = new HashSet<>();
@@ -50,56 +48,136 @@ final class MessageRequests {
   MessageRequests(ErasureTerm term) {
     this.term = term;
     this.ledger = term.ledger();
+    this.reservations = term.rounds().reservations();
   }
 
   /** It says nothing while it cannot judge. */
   void ask(
-      ConversationCopy copy,
+      String conversation,
       ErasureRequest request,
-      Supplier<CompletableFuture<Map<String, ErasureState>>> poll,
+      Supplier<CompletableFuture<ErasureReport.Builder>> poll,
       Consumer<ErasureReport.Builder> answer) {
+    Verdict outlook = reservations.isTaken(conversation) ? null : judge(conversation, request);
+    if (outlook == null) {
+      return;
+    }
+    if (outlook.refusal != ErasureReport.Refusal.NONE || outlook.due.isEmpty()) {
+      answerUnmarked(request, outlook, answer);
+    } else if (request.getErase()) {
+      reservations.reserve(conversation, () -> erase(conversation, request, answer));
+    } else {
+      MessageCounts counts = outlook.counts.build();
+      var _ = poll.get().thenAccept(report -> answer.accept(report.setMessages(counts)));
+    }
+  }
+
+  /** Returns whether it has begun to mark, and so releases the conversation itself. */
+  private boolean erase(
+      String conversation, ErasureRequest request, Consumer<ErasureReport.Builder> answer) {
+    Verdict verdict = judge(conversation, request);
+    if (verdict == null) {
+      return false;
+    }
+    if (verdict.refusal != ErasureReport.Refusal.NONE || verdict.due.isEmpty()) {
+      answerUnmarked(request, verdict, answer);
+      return false;
+    }
+    try {
+      List<List<Long>> marks = ErasureSeries.of(verdict.document, verdict.due);
+      remember(request, verdict);
+      markEach(verdict.document, marks, verdict, answer);
+      return true;
+    } catch (org.lattice.document.Refusal refused) {
+      answer.accept(refusal(refused.code(), refused.getMessage()));
+      return false;
+    }
+  }
+
+  private void markEach(
+      Conversation document,
+      List<List<Long>> marks,
+      Verdict verdict,
+      Consumer<ErasureReport.Builder> answer) {
+    String id = document.id();
+    MessageCounts.Builder counts = verdict.counts;
+    mark(
+        document,
+        marks.getFirst(),
+        refused -> {
+          if (refused == null) {
+            int taken = marks.getFirst().size();
+            counts.setErased(counts.getErased() + taken).setDue(counts.getDue() - taken);
+            counts.setMark(ledger.conversation(id).erasureMark());
+          }
+          Conversation next =
+              refused == null && marks.size() > 1 ? documentOf(ledger.conversation(id)) : null;
+          if (next != null) {
+            markEach(next, marks.subList(1, marks.size()), verdict, answer);
+            return;
+          }
+          reservations.release(id);
+          answer.accept(
+              refused != null && counts.getDue() == verdict.due.size()
+                  ? refusal(refused.getCode(), refused.getReason())
+                  : states(id, counts));
+        });
+  }
+
+  private void answerUnmarked(
+      ErasureRequest request, Verdict verdict, Consumer<ErasureReport.Builder> answer) {
+    if (verdict.refusal != ErasureReport.Refusal.NONE) {
+      answer.accept(ErasureReport.newBuilder().setRefusal(verdict.refusal));
+      return;
+    }
+    ErasureReport.Builder report = states(verdict.document.id(), verdict.counts);
+    if (remember(request, verdict)) {
+      term.rounds().afterApplied(() -> answer.accept(report));
+    } else {
+      answer.accept(report);
+    }
+  }
+
+  /** Null while nothing can be decided about it. */
+  private @Nullable Verdict judge(String conversation, ErasureRequest request) {
+    if (!ledger.holds(conversation)) {
+      return null;
+    }
+    ConversationCopy copy = ledger.conversation(conversation);
     Conversation document = documentOf(copy);
     if (document == null) {
-      return;
+      return null;
     }
-    String by = request.getBy();
-    ErasureReport.Refusal refusal = judge(copy, document, request);
-    if (refusal != ErasureReport.Refusal.NONE) {
-      answer.accept(ErasureReport.newBuilder().setRefusal(refusal));
-      return;
+    long version = request.getVersion();
+    if (version == 0) {
+      byte[] first = hasKey(request) ? ledger.store().get(key(conversation, request)) : null;
+      version =
+          Math.min(first == null ? Long.MAX_VALUE : Longs.fromByteArray(first), copy.version());
     }
-    List<Long> chosen = chosen(document, request.getMessages());
-    List<Long> left = chosen.stream().filter(id -> !ErasureMark.isErased(document, id)).toList();
-    List<Long> due = left.stream().filter(id -> mayErase(document, by, id)).toList();
-    MessageCounts.Builder counts =
-        MessageCounts.newBuilder()
-            .setMark(document.erased().mark())
-            .setErased(chosen.size() - left.size())
-            .setDue(due.size())
-            .setBarred(left.size() - due.size());
-    if (counts.getBarred() > 0 && request.getMessages().getIdsCount() > 0) {
-      answer.accept(ErasureReport.newBuilder().setRefusal(ErasureReport.Refusal.NOT_OWNER));
-    } else if (due.isEmpty()) {
-      answer.accept(states(copy.id(), counts.getErased() > 0).setMessages(counts));
-    } else if (!request.getErase()) {
-      var _ =
-          poll.get()
-              .thenAccept(
-                  all ->
-                      answer.accept(
-                          ErasureReport.newBuilder().putAllDomains(all).setMessages(counts)));
-    } else {
-      mark(
-          document,
-          due,
-          refused -> {
-            if (refused == null) {
-              ask(ledger.conversation(copy.id()), request, poll, answer);
-            } else {
-              answer.accept(refusal(refused));
-            }
-          });
+    return new Verdict(term, copy, document, request.getBy(), request.getMessages(), version);
+  }
+
+  /** Logs the version that the request's repeats are to choose at. Returns whether that is new. */
+  private boolean remember(ErasureRequest request, Verdict verdict) {
+    byte[] key = hasKey(request) ? key(verdict.document.id(), request) : null;
+    if (key == null || ledger.store().get(key) != null) {
+      return false;
     }
+    ByteString version = Stored.wrap(Longs.toByteArray(verdict.counts.getAsOf()));
+    term.rounds().add(Stored.write(Stored.put(key, version)));
+    return true;
+  }
+
+  private boolean hasKey(ErasureRequest request) {
+    return request.getErase()
+        && request.getVersion() == 0
+        && !request.getKey().isEmpty()
+        && ledger.format() >= FIRST_FORMAT;
+  }
+
+  /** Another caller or another choice under the same key is another request. */
+  private static byte[] key(String conversation, ErasureRequest request) {
+    byte[] digest = Hashing.sha256().hashBytes(request.toByteArray()).asBytes();
+    return Keys.ERASURE_KEY.of(conversation, Stored.wrap(digest));
   }
 
   /** Null while nothing can be decided about it. */
@@ -136,88 +214,22 @@ final class MessageRequests {
             });
   }
 
-  /** Others than owners learn only about their own messages. */
-  private static ErasureReport.Refusal judge(
-      ConversationCopy copy, Conversation document, ErasureRequest request) {
-    String by = request.getBy();
-    MessageChoice choice = request.getMessages();
-    boolean known =
-        by.equals(Erasures.OPERATOR)
-            || document.mostRole(by) != null
-            || (Names.isServer(by) && copy.members().domains().contains(Names.domainOf(by)));
-    if (copy.isErased() || copy.version() == 0 || !known) {
-      return ErasureReport.Refusal.NOT_FOUND;
-    }
-
-    List<String> authors = new ArrayList<>();
-    for (long id : choice.getIdsList()) {
-      MessageInfo message = document.message(id);
-      if (message == null) {
-        return ErasureReport.Refusal.NO_MESSAGE;
-      }
-      authors.add(message.author());
-    }
-    if (authors.isEmpty()) {
-      authors.add(choice.getAuthor());
-    }
-    return ownsAll(document, by) || authors.stream().allMatch(author -> speaksFor(by, author))
-        ? ErasureReport.Refusal.NONE
-        : ErasureReport.Refusal.NOT_OWNER;
+  private ErasureReport.Builder states(String conversation, MessageCounts.Builder counts) {
+    BlankingRow row = counts.getErased() > 0 ? term.erasures().ofMessages(conversation) : null;
+    return (row == null
+            ? ErasureReport.newBuilder()
+            : term.erasures().report(conversation, row, term.provenMillis()))
+        .setMessages(counts);
   }
 
-  private static List<Long> chosen(Conversation document, MessageChoice choice) {
-    String author = choice.getAuthor();
-    return choice.getIdsCount() > 0
-        ? choice.getIdsList().stream().distinct().toList()
-        : document.messages().stream()
-            .filter(
-                message ->
-                    choice.getDeleted()
-                        ? message.deleted() && document.length(message.id()) == 0
-                        : !author.isEmpty())
-            .filter(message -> author.isEmpty() || message.author().equals(author))
-            .map(MessageInfo::id)
-            .toList();
-  }
-
-  /** Of one that is theirs, unless they are an owner. Nobody else destroys what others wrote. */
-  private boolean mayErase(Conversation document, String by, long id) {
-    if (ownsAll(document, by)) {
-      return true;
-    }
-    long writtenMillis = requireNonNull(document.message(id)).timeMillis();
-    return document.authorship(id).editors().stream().allMatch(Names::isServer)
-        && !Controls.isLocked(document, id)
-        && (Names.isServer(by)
-            || (document.mostRole(by) != Role.READER
-                && term.provenMillis() < writtenMillis + AUTHORS_MILLIS));
-  }
-
-  private static boolean ownsAll(Conversation document, String by) {
-    return by.equals(Erasures.OPERATOR) || document.role(by) == Role.OWNER;
-  }
-
-  private static boolean speaksFor(String by, String author) {
-    return by.equals(author)
-        || (Names.isServer(by)
-            && Names.isAddress(author)
-            && Names.isAt(author, Names.domainOf(by)));
-  }
-
-  private ErasureReport.Builder states(String conversation, boolean shown) {
-    BlankingRow row = shown ? term.erasures().ofMessages(conversation) : null;
-    return row == null
-        ? ErasureReport.newBuilder()
-        : term.erasures().report(conversation, row, term.provenMillis());
-  }
-
-  private static ErasureReport.Builder refusal(Refusal refused) {
+  /** Only one that has been erased whole meanwhile is not found. */
+  private static ErasureReport.Builder refusal(String code, String reason) {
     ErasureReport.Refusal cause =
-        switch (refused.getCode()) {
+        switch (code) {
           case org.lattice.document.Refusal.OUTDATED -> ErasureReport.Refusal.OUTDATED;
-          case org.lattice.document.Refusal.TOO_LARGE -> ErasureReport.Refusal.TOO_LARGE;
-          default -> ErasureReport.Refusal.NOT_FOUND;
+          case org.lattice.document.Refusal.NOT_PARTICIPANT -> ErasureReport.Refusal.NOT_FOUND;
+          default -> ErasureReport.Refusal.TOO_LARGE;
         };
-    return ErasureReport.newBuilder().setRefusal(cause).setReason(refused.getReason());
+    return ErasureReport.newBuilder().setRefusal(cause).setReason(reason);
   }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -42,6 +45,7 @@ public final class ShardErasures implements Feature {
   private static final Method<ErasuresAfter, ErasureList> LIST =
       new Method<>(Kind.ERASURES, ErasuresAfter.parser(), ErasureList.parser());
   private static final long PATIENCE_NANOS = 8 * SECOND;
+  private static final int PAGE_BYTES = 4 << 20;
 
   private final ErasureParts parts;
   private final Ledger ledger;
@@ -89,6 +93,12 @@ public final class ShardErasures implements Feature {
   /** Has the conversation's host answer. Fails if it cannot be reached. */
   public CompletableFuture<ErasureReport> ask(String conversation, ErasureRequest request) {
     var question = ErasureQuestion.newBuilder().setConversation(conversation).setRequest(request);
+    if (request.getErase() && request.hasMessages() && request.getKey().isEmpty()) {
+      // The question is repeated until it is answered, and no repeat may take more.
+      question
+          .getRequestBuilder()
+          .setKey(Stored.wrap(Longs.toByteArray(parts.loop().random().nextLong())));
+    }
     String unanswered =
         Names.hostOf(conversation)
             + " has not answered"
@@ -129,17 +139,27 @@ public final class ShardErasures implements Feature {
     return (gathering.isAlone()
             ? listHere(question).thenApply(List::of)
             : gathering.askEach(gathering.shards(), LIST, _ -> question))
-        .thenApply(
-            lists ->
-                lists.stream()
-                    .flatMap(list -> list.getItemsList().stream())
-                    .sorted(comparing(ErasureList.Item::getConversation))
-                    .limit(limit)
-                    .toList());
+        .thenApply(lists -> page(lists, limit));
+  }
+
+  /** It is full no later than any shard's list, so it passes over nothing that one left out. */
+  private static List<ErasureList.Item> page(List<ErasureList> lists, int limit) {
+    List<ErasureList.Item> all =
+        lists.stream()
+            .flatMap(list -> list.getItemsList().stream())
+            .sorted(comparing(ErasureList.Item::getConversation))
+            .limit(limit)
+            .toList();
+    int count = 0;
+    for (long bytes = 0; count < all.size() && bytes < PAGE_BYTES; count++) {
+      bytes += all.get(count).getReport().getSerializedSize();
+    }
+    return all.subList(0, count);
   }
 
   private CompletableFuture<ErasureList> listHere(ErasuresAfter question) {
     ErasureList.Builder list = ErasureList.newBuilder();
+    AtomicLong bytes = new AtomicLong();
     return calls.readInSteps(
         result -> {
           int count = list.getItemsCount();
@@ -149,16 +169,14 @@ public final class ShardErasures implements Feature {
               ledger
                   .erasures()
                   .after(question.getOfMessages() ? Keys.BLANKING : Keys.ERASURE, last, 1);
-          if (next.isEmpty() || count == question.getLimit()) {
+          if (next.isEmpty() || count == question.getLimit() || bytes.get() >= PAGE_BYTES) {
             result.complete(list.build());
           } else {
-            list.addItemsBuilder()
-                .setConversation(next.getFirst())
-                .setReport(
-                    requireNonNull(
-                        question.getOfMessages()
-                            ? knownOfMessages(next.getFirst())
-                            : known(next.getFirst())));
+            String id = next.getFirst();
+            ErasureReport report =
+                requireNonNull(question.getOfMessages() ? knownOfMessages(id) : known(id));
+            bytes.addAndGet(report.getSerializedSize());
+            list.addItemsBuilder().setConversation(id).setReport(report);
           }
         });
   }

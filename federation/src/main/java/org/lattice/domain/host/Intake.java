@@ -443,7 +443,9 @@ final class Intake implements Rounds.Source {
   }
 
   private boolean mustWait(WriterQueue queue) {
-    return spacing.mustWait(queue.conversation) || isResting(queue);
+    return spacing.mustWait(queue.conversation)
+        || term.rounds().reservations().has(queue.conversation)
+        || isResting(queue);
   }
 
   private boolean isResting(WriterQueue queue) {

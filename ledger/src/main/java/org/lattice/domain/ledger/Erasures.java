@@ -1,14 +1,18 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Levels;
@@ -40,6 +44,7 @@ public final class Erasures {
   public static final String RETENTION = "retention";
 
   private static final int MOST_UNHELD = 1000;
+  private static final int MOST_NAMED = 1000;
 
   private final String domain;
   private final Store store;
@@ -161,11 +166,31 @@ public final class Erasures {
   }
 
   private ErasureReport.Builder report(Map<String, ErasureState> heard, ErasureState own) {
-    ErasureReport.Builder report = ErasureReport.newBuilder();
+    Map<String, ErasureState> states = new LinkedHashMap<>();
     heard.forEach(
         (member, state) ->
-            report.putDomains(member, isOutdated(member) ? ErasureState.UNSUPPORTED : state));
-    return report.putDomains(domain, own);
+            states.put(member, isOutdated(member) ? ErasureState.UNSUPPORTED : state));
+    states.put(domain, own);
+    return naming(states);
+  }
+
+  /**
+   * A report of as many as fit one: this domain, then those that it has heard from, then others.
+   */
+  public ErasureReport.Builder naming(Map<String, ErasureState> states) {
+    ErasureReport.Builder report = ErasureReport.newBuilder();
+    if (states.size() <= MOST_NAMED) {
+      return report.putAllDomains(states);
+    }
+    Stream<String> heard =
+        states.keySet().stream()
+            .filter(member -> DomainLevels.of(store, member) != DomainLevels.UNHEARD)
+            .sorted(comparing(member -> states.get(member) == ErasureState.ERASED));
+    Streams.concat(Stream.of(domain).filter(states::containsKey), heard, states.keySet().stream())
+        .distinct()
+        .limit(MOST_NAMED)
+        .forEach(member -> report.putDomains(member, requireNonNull(states.get(member))));
+    return report.setMoreDomains(states.size() - MOST_NAMED);
   }
 
   /** Whether one more erasure of a conversation that it never had may cost this domain a row. */

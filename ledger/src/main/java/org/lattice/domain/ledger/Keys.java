@@ -168,6 +168,8 @@ public enum Keys {
   UNHELD_ERASURES(0xa0, Owner.HOME),
   /** Hosted conversation: the days of retention that an owner has set, unless a cut took that. */
   OWN_RETENTION(0xa1, Owner.CONVERSATION),
+  /** Hosted conversation, digest of a request to erase messages: the version that it chose at. */
+  ERASURE_KEY(0xc4, Owner.CONVERSATION, Holds.HASHES),
   /** One of this domain's groups: GroupRow. */
   GROUP(0xb0, Owner.ACCOUNTS),
   /** Conversation, one of this domain's groups that was ever let into it: GroupInvitation. */

@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Limits;
 import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.text.Spellings;
 import org.lattice.node.http.AuditLog;
@@ -26,7 +27,8 @@ final class ErasureCalls {
       @Nullable String confirm,
       @Nullable List<Long> messages,
       @Nullable JsonNode author,
-      @Nullable Boolean deleted) {}
+      @Nullable Boolean deleted,
+      @Nullable JsonNode version) {}
 
   private ErasureCalls() {}
 
@@ -52,7 +54,8 @@ final class ErasureCalls {
   }
 
   static CompletableFuture<Response> readMessages(Call call) {
-    return messages(call, MessageErasureBody.choiceIn(call.request()), false);
+    long version = call.request().number("version", 1, Limits.VERSIONS, 0);
+    return messages(call, MessageErasureBody.choiceIn(call.request()), false, version);
   }
 
   static CompletableFuture<Response> eraseMessages(Call call) {
@@ -65,19 +68,28 @@ final class ErasureCalls {
             body.messages(),
             body.author() == null ? null : body.author().asString(),
             Boolean.TRUE.equals(body.deleted()));
+    long version = body.version() == null ? 0 : version(body.version());
     confirm(call, body.confirm());
     call.audit(AuditLog.Event.ERASURE_ASKED)
         .with("messages", body.messages())
         .with("author", Strings.emptyToNull(choice.getAuthor()))
         .with("deleted", body.deleted())
         .write();
-    return messages(call, choice, true);
+    return messages(call, choice, true, version);
+  }
+
+  /** Nor may a null come to mean the present. */
+  private static long version(JsonNode given) {
+    if (!given.isInt() || given.asInt() < 1) {
+      throw HttpException.badRequest("A version is a number from 1, such as an answer's asOf.");
+    }
+    return given.asInt();
   }
 
   private static CompletableFuture<Response> messages(
-      Call call, MessageChoice choice, boolean erase) {
+      Call call, MessageChoice choice, boolean erase, long version) {
     return of(call)
-        .messages(choice, erase)
+        .messages(choice, erase, version, erase ? WriteCalls.key(call) : "")
         .thenApply(report -> Bodies.json(MessageErasureBody.of(call.conversation(), report)));
   }
 

@@ -303,15 +303,22 @@ final class WriteCalls {
     return new Write(call.domain(), call.server().loop(), caller(call));
   }
 
-  private static Write.Caller caller(Call call) {
+  /** The caller's, or else one that is drawn for this call. */
+  static String key(Call call) {
     String key = call.request().header(KEY_HEADER);
-    boolean repeatable = key != null;
     if (key == null) {
-      key = call.errand().drawnKey().get();
-    } else if (key.isEmpty() || key.length() > MOST_KEY_LENGTH) {
+      return call.errand().drawnKey().get();
+    }
+    if (key.isEmpty() || key.length() > MOST_KEY_LENGTH) {
       throw HttpException.badRequest(
           "An " + KEY_HEADER + " has 1 to " + MOST_KEY_LENGTH + " characters.");
     }
+    return key;
+  }
+
+  private static Write.Caller caller(Call call) {
+    String key = key(call);
+    boolean repeatable = call.request().header(KEY_HEADER) != null;
     long asked = call.request().number("wait", 0, MOST_WAIT_SECONDS, USUAL_WAIT_SECONDS);
     long wait = Costs.mayWaitForHost(call) ? asked : 0;
     return new Write.Caller(

@@ -12,13 +12,15 @@ import org.lattice.protocol.proto.ErasureProto.ErasureReport;
  *
  * @param by an owner, "operator" or "retention". It and the time are absent until it is erased
  * @param domains each one's state, in order
+ * @param moreDomains how many a report had no room for. Absent if none
  */
 public record ErasureBody(
     String conversation,
     boolean erased,
     @Nullable String by,
     @Nullable Long timeMs,
-    Map<String, String> domains) {
+    Map<String, String> domains,
+    @Nullable Integer moreDomains) {
   public static ErasureBody of(String conversation, ErasureReport report) {
     boolean erased = report.hasErasure();
     return new ErasureBody(
@@ -27,7 +29,7 @@ public record ErasureBody(
         erased ? report.getErasure().getBy() : null,
         erased ? report.getErasure().getTimeMs() : null,
         new TreeMap<>(
-            Maps.transformValues(
-                report.getDomainsMap(), state -> Ascii.toLowerCase(state.name()))));
+            Maps.transformValues(report.getDomainsMap(), state -> Ascii.toLowerCase(state.name()))),
+        report.getMoreDomains() == 0 ? null : report.getMoreDomains());
   }
 }

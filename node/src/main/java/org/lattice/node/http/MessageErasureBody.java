@@ -21,25 +21,35 @@ import org.lattice.protocol.proto.ErasureProto.MessageCounts;
  * @param erased how many of the chosen messages are erased
  * @param erasable how many more the caller can erase
  * @param forOwners how many only an owner can
+ * @param changed how many are left because they have gained text since {@code asOf}
+ * @param asOf the version at which they were chosen. Absent if the host does not say
  * @param version the last that erased any of the conversation's. Absent if none has
  * @param domains each one's state, in order: what it would do while any are erasable
+ * @param moreDomains how many a report had no room for. Absent if none
  */
 public record MessageErasureBody(
     String conversation,
     int erased,
     int erasable,
     int forOwners,
+    int changed,
+    @Nullable Long asOf,
     @Nullable Long version,
-    Map<String, String> domains) {
+    Map<String, String> domains,
+    @Nullable Integer moreDomains) {
   public static MessageErasureBody of(String conversation, ErasureReport report) {
     MessageCounts counts = report.getMessages();
+    ErasureBody states = ErasureBody.of(conversation, report);
     return new MessageErasureBody(
         conversation,
         counts.getErased(),
         counts.getDue(),
         counts.getBarred(),
+        counts.getChanged(),
+        counts.getAsOf() == 0 ? null : counts.getAsOf(),
         counts.getMark() == 0 ? null : counts.getMark(),
-        ErasureBody.of(conversation, report).domains());
+        states.domains(),
+        states.moreDomains());
   }
 
   /** By the parameters {@code messages}, or {@code author} and {@code deleted}. */

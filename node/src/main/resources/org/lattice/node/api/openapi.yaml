@@ -795,6 +795,7 @@ paths:
         - { name: messages, in: query, schema: { type: string }, description: "Ids, with commas between them." }
         - { name: author, in: query, schema: { $ref: "#/components/schemas/Address" } }
         - { name: deleted, in: query, schema: { type: integer, enum: [0, 1] } }
+        - { name: version, in: query, schema: { $ref: "#/components/schemas/Version" }, description: Count them as they were then. }
       responses:
         "200":
           description: As their host has it.
@@ -805,6 +806,8 @@ paths:
     post:
       operationId: eraseMessages
       summary: Erase messages, with their earlier wordings and their files, at every member, for good
+      parameters:
+        - $ref: "#/components/parameters/Key"
       requestBody:
         required: true
         content:
@@ -822,6 +825,10 @@ paths:
                   items: { $ref: "#/components/schemas/MessageId" }
                 author: { $ref: "#/components/schemas/Address" }
                 deleted: { type: boolean }
+                version:
+                  type: integer
+                  minimum: 1
+                  description: An earlier answer's `asOf`. Messages that have been begun or typed into since then are left.
       responses:
         "200":
           description: Their host has erased them, now or before.
@@ -1313,6 +1320,7 @@ components:
           additionalProperties:
             type: string
             enum: [ready, may_keep, pending, kept, erasing, erased, unsupported]
+        moreDomains: { type: integer, description: "How many there are beyond the 1,000 that are named." }
     MessageErasure:
       type: object
       required: [conversation, erased, erasable, forOwners, domains]
@@ -1321,8 +1329,11 @@ components:
         erased: { type: integer, description: How many of the chosen messages are erased. }
         erasable: { type: integer, description: How many more you can erase. }
         forOwners: { type: integer, description: How many only an owner can. }
+        changed: { type: integer, description: How many are left because they have gained text since `asOf`. }
+        asOf: { type: integer, description: The version at which they were chosen. A host on 0.6.0 gives none. }
         version: { $ref: "#/components/schemas/Version" }
         domains: { $ref: "#/components/schemas/Erasure/properties/domains" }
+        moreDomains: { $ref: "#/components/schemas/Erasure/properties/moreDomains" }
     Named:
       type: object
       required: [address]

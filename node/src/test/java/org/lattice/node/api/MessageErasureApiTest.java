@@ -55,6 +55,8 @@ class MessageErasureApiTest extends ApiFixture {
             "'author':null,'deleted':true",
             "'author':'','deleted':true",
             "'author':'alice'",
+            "'deleted':true,'version':null",
+            "'deleted':true,'version':0",
             "'messages':[%s],'deleted':true".formatted(own))) {
       assertThat(erase(alice, choice).status()).as(choice).isEqualTo(400);
     }
@@ -64,6 +66,17 @@ class MessageErasureApiTest extends ApiFixture {
     assertThat(erase(alice, "'messages':[%s,7]".formatted(own)).status()).isEqualTo(404);
     assertThat(erase(bob, "'messages':[%s]".formatted(own)).status()).isEqualTo(403);
     assertThat(alice.call("GET " + pad).ok().at("/version")).isEqualTo("1");
+  }
+
+  @Test
+  void aVersionKeepsLaterMessagesOutOfIt() throws Exception {
+    String choice = "'author':'%s'".formatted(alice.address());
+    String shown =
+        alice.call("GET " + pad + "/erasure/messages?author=" + alice.address()).at("/asOf");
+    alice.steadily("POST " + pad + "/messages", "{'text':'later'}").ok();
+
+    assertThat(erase(alice, choice + ",'version':" + shown).ok().at("/erased")).isEqualTo("1");
+    assertThat(alice.call("GET " + pad).ok().text()).contains("later");
   }
 
   private Answer erase(Program caller, String choice) throws Exception {
