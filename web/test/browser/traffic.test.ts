@@ -5,16 +5,10 @@ import { expect, test } from "vitest";
 import { ENTRY_GAPS } from "../../src/app/account/inbox-pace";
 import { MOST_FOLLOWED_PEOPLE } from "../../src/app/conversation/crowds";
 import { MARK_GAPS } from "../../src/app/conversation/read-mark";
-import { type Conversation, HttpApi } from "../../src/client";
+import type { Conversation } from "../../src/client";
 import { typeAt } from "../support/documents";
-import {
-  BOB,
-  credentialsOf,
-  homeOf,
-  newAccount,
-  saved,
-  startConversation,
-} from "../support/federation";
+import { apiOf, BOB, newAccount, saved, startConversation } from "../support/federation";
+import { setHidden } from "../support/hiding";
 import { Person } from "../support/person";
 import { Traffic } from "../support/traffic";
 
@@ -26,9 +20,6 @@ const record = JSON.parse(
   names: Range;
   steps: Record<string, Record<string, Range>>;
 };
-
-const apiOf = async (address: string) =>
-  new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
 
 async function reaches(conversation: Conversation, address: string): Promise<void> {
   await saved(conversation);
@@ -46,13 +37,6 @@ async function typeIn(conversation: Conversation, reader: string, traffic: Traff
     if (key === 1 || key === record.keys) await reaches(conversation, reader);
     await traffic.pass(record.keyGapMs);
   }
-}
-
-function setHidden({ page }: Person, hidden: boolean): Promise<void> {
-  return page.evaluate((value) => {
-    Object.defineProperty(document, "hidden", { value, configurable: true });
-    document.dispatchEvent(new Event("visibilitychange"));
-  }, hidden);
 }
 
 test("the page keeps the paces of the record", () => {

@@ -56,6 +56,22 @@ export function credentialsOf(address: string): Promise<Credentials> {
   return credentials;
 }
 
+export async function apiOf(address: string): Promise<HttpApi> {
+  return new HttpApi(() => homeOf(address).urls, (await credentialsOf(address)).token);
+}
+
+/** Alice erases a message, and has heard of that. */
+export async function erase(alice: Conversation, message: number): Promise<void> {
+  const api = await apiOf(ALICE);
+  await vi.waitFor(
+    () => api.eraseMessages(alice.id, { messages: [message] }),
+    inject("patienceMs"),
+  );
+  await expect
+    .poll(() => alice.document?.message(message)?.editors)
+    .toContain(`_server@${domainOf(ALICE)}`);
+}
+
 /** The client library, run from Node for the length of a test. */
 export async function clientOf(address: string): Promise<Client> {
   const client = new Client({

@@ -1,5 +1,12 @@
 import { expect, test } from "vitest";
-import { attributesOf, type Edits, type Message, UndoHistory } from "../../src/client";
+import {
+  attributesOf,
+  type Change,
+  type Edits,
+  type Message,
+  type Op,
+  UndoHistory,
+} from "../../src/client";
 import { Pair, typeAt } from "../support/documents";
 
 function start(text: string) {
@@ -54,4 +61,35 @@ test("undoing a format keeps someone else's later one", () => {
     undefined,
     "theirs",
   ]);
+});
+
+function markOf({ id, items }: Message): Change {
+  const ops: Op[] = [
+    { kind: "edit", message: id, steps: [{ kind: "delete", keep: 0, count: items.size }] },
+    { kind: "deleteMessage", id },
+    { kind: "setAttribute", key: "erased", value: "" },
+  ];
+  return { author: "_server@a.example", writer: 9, number: 1, timeMs: 0, ops };
+}
+
+test("an erasure ends undo and redo, and later edits can be undone", () => {
+  const { pair, act, undo, redo } = start("");
+  act(typeAt(0, "hunter2"));
+  act((edits, message) => edits.delete(message, message.items.slice(0, 3)));
+  act(typeAt(0, "secret"));
+  undo();
+  for (const document of [pair.mine, pair.theirs]) document.applyRemote(markOf(pair.message));
+  expect([redo(), undo()]).toEqual(["", ""]);
+  act(typeAt(0, "new"));
+  expect([undo(), redo()]).toEqual(["", "new"]);
+});
+
+test.each(["before", "after"])("undo is not carried past an erasure %s a refusal", (when) => {
+  const pair = new Pair("hunter2");
+  const history = new UndoHistory(pair.message);
+  history.record(pair.iDo((edits, it) => edits.delete(it, it.items.slice())).effects, false);
+  if (when === "before") pair.mine.applyRemote(markOf(pair.message));
+  const rest = pair.mine.withoutUnsaved();
+  if (when === "after") rest.applyRemote(markOf(pair.message));
+  expect(history.carriedTo(rest.messages[0] ?? expect.unreachable()).canUndo).toBe(false);
 });

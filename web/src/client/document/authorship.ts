@@ -4,7 +4,7 @@ import { AuthorshipsSchema } from "../generated/lattice/document_pb";
 import { ANCHOR_MARKER } from "./item";
 import type { LocalDocument } from "./local-document";
 import type { Message } from "./message";
-import type { Change, Op } from "./ops";
+import { type Change, isServer, type Op } from "./ops";
 import { fileOf } from "./files";
 
 const MINUTE_MS = 60_000;
@@ -14,11 +14,16 @@ export function isEdited({ editors, changedMs, timeMs }: Message): boolean {
   return editors.length > 0 || changedMs - timeMs >= MINUTE_MS;
 }
 
-/** Reads the lattice.document.Authorships that came with the document's content. */
+/**
+ * Reads the lattice.document.Authorships that came with the document's content. A server changes a
+ * message only to erase it, so they also tell which erasures a leap may have passed over.
+ */
 export function loadAuthorships(document: LocalDocument, bytes: Uint8Array): void {
   for (const { message: id, editors, changedMs } of fromBinary(AuthorshipsSchema, bytes).messages) {
     const message = document.message(Number(id));
     if (!message) continue;
+    const isKnown = message.editors.some(isServer) && message.changedMs === Number(changedMs);
+    if (editors.some(isServer) && !isKnown) document.noteErasure(message);
     message.editors = editors;
     message.changedMs = Number(changedMs);
   }

@@ -9,7 +9,7 @@ import { type Attributes, patched } from "./attributes";
 import { decodeAttributes, decodeRole, encodeAttributes, encodeRole } from "./codec";
 import type { Item } from "./item";
 import { Message } from "./message";
-import type { Change, Op, Role, Run } from "./ops";
+import { type Change, isErasure, isServer, type Op, type Role, type Run } from "./ops";
 
 /** The highest rule level that this client knows. */
 export const NEWEST_LEVEL = 2;
@@ -35,6 +35,8 @@ export interface EditEnd {
 export class LocalDocument {
   /** Grows when the tree of messages, the participants or the attributes change. */
   outlineRevision = 0;
+  /** The sum of its messages' `erasures`. What was derived from earlier text must not outlast a rise. */
+  erasures = 0;
   /** By key, another writer's last op on an attribute that an unsaved op here went on to replace. */
   readonly overruled = new Map<string, { readonly value: string }>();
   /** Set while `participants` lacks some: how many the snapshot had, and up to which address it has all. */
@@ -102,7 +104,8 @@ export class LocalDocument {
   }
 
   /** Applies another writer's change. Returns where its last edit ended. */
-  applyRemote({ author, timeMs, ops }: Change): EditEnd | undefined {
+  applyRemote(change: Change): EditEnd | undefined {
+    const { author, timeMs, ops } = change;
     let end: EditEnd | undefined;
     for (const op of ops) {
       if (op.kind === "edit") {
@@ -115,17 +118,23 @@ export class LocalDocument {
         this.addSaved(new Message({ id: op.id, parent: op.parent, author, timeMs }));
       } else if (op.kind === "deleteMessage") {
         this.markDeleted(this.require(op.id));
+        if (isErasure(change)) this.noteErasure(this.require(op.id));
       } else {
         if (op.kind === "setAttribute" && this.awaitsAttribute(op.key))
           this.overruled.set(op.key, op);
         // The attribute alone proves nothing, since any editor can set it.
-        if (op.kind === "setAttribute" && op.key === "rules" && author.startsWith("_server@"))
+        if (op.kind === "setAttribute" && op.key === "rules" && isServer(author))
           this.savedSettings.level++;
         this.savedSettings.apply(op);
         this.settingsChanged();
       }
     }
     return end;
+  }
+
+  noteErasure(message: Message): void {
+    message.erasures++;
+    this.erasures++;
   }
 
   /** Whether the op that adds a message has yet to come back from the host. */
@@ -222,11 +231,13 @@ export class LocalDocument {
     const document = new LocalDocument();
     document.savedSettings = new Settings(this.savedSettings);
     document.omitted = this.omitted;
+    document.erasures = this.erasures;
     for (const message of this.savedMessages) {
       const copy = message.withSavedItems();
       copy.deleted = message.deleted && !this.unsavedDeletions.has(message);
       copy.editors = message.editors;
       copy.changedMs = message.changedMs;
+      copy.erasures = message.erasures;
       document.addSaved(copy);
     }
     return document;

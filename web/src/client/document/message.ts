@@ -24,6 +24,8 @@ export class Message implements MessageHeader {
   editors: readonly string[] = [];
   /** When it was last changed. Within its first minute, this may be 0. */
   changedMs = 0;
+  /** Grows when it is erased, and when a leap may have passed over that. */
+  erasures = 0;
   /** Grows with every change to the message. */
   revision = 0;
   /** Most messages of a long conversation are never looked at, so items are made on first use. */

@@ -35,7 +35,11 @@ export function isRoleChangeMark(op: Op | undefined): boolean {
 /** Whether it is a host's mark, which erases the messages that it deletes. */
 export function isErasure({ author, ops }: Change): boolean {
   const last = ops.at(-1);
-  return last?.kind === "setAttribute" && last.key === "erased" && author.startsWith("_server@");
+  return last?.kind === "setAttribute" && last.key === "erased" && isServer(author);
+}
+
+export function isServer(author: string): boolean {
+  return author.startsWith("_server@");
 }
 
 /** One version of a history, rebased so that it applies to the version before. */

@@ -32,18 +32,26 @@ function areUnsaved(effects: readonly Effect[]): boolean {
   return states.length > 0 && !states.includes(false);
 }
 
+/** What can be undone and redone since a message's last erasure. */
+interface Steps {
+  erasures: number;
+  readonly done: Effect[][];
+  readonly undone: Effect[][];
+  /** The undos that may yet be refused, oldest first, each with the group that it took back. */
+  undos: { group: Effect[]; effects: readonly Effect[] }[];
+}
+
 /**
  * Undo and redo of one writer's own edits to one message. It remembers items, so whatever others
  * have done among them stays as it is.
  *
  * When two people delete the same text at once, the delete that the host ordered first is the one
  * that removed it, and only its undo brings the text back.
+ *
+ * An erasure of the message ends all steps from before it.
  */
 export class UndoHistory {
-  private readonly done: Effect[][] = [];
-  private readonly undone: Effect[][] = [];
-  /** The undos that may yet be refused, oldest first, each with the group that it took back. */
-  private undos: { group: Effect[]; effects: readonly Effect[] }[] = [];
+  private lastSteps: Steps | undefined;
   /** A deleted item never comes back. Undo inserts a copy, which older effects then refer to. */
   private readonly copies = new WeakMap<Item, Item>();
   /** The deleted items on the right and the left of text that was typed in their place. */
@@ -64,6 +72,21 @@ export class UndoHistory {
   /** Notes that the writer asks now for an edit which `recordLate` will record. */
   static takeTurn(): number {
     return ++lastTurn;
+  }
+
+  private get steps(): Steps {
+    const { erasures } = this.message;
+    if (this.lastSteps?.erasures !== erasures)
+      this.lastSteps = { erasures, done: [], undone: [], undos: [] };
+    return this.lastSteps;
+  }
+
+  private get done(): Effect[][] {
+    return this.steps.done;
+  }
+
+  private get undone(): Effect[][] {
+    return this.steps.undone;
   }
 
   get canUndo(): boolean {
@@ -114,7 +137,8 @@ export class UndoHistory {
     const group = this.done.at(-1) ?? [];
     const caret = this.revert(edits, this.done, this.undone);
     const effects = edits.effects.slice(earlier).filter((effect) => effect.items.length > 0);
-    this.undos = [...this.undos, { group, effects }].filter((undo) => areUnsaved(undo.effects));
+    const { steps } = this;
+    steps.undos = [...steps.undos, { group, effects }].filter((undo) => areUnsaved(undo.effects));
     this.keepStyles(edits, effects);
     // A first line without a marker would go with its last character, and the next take its place.
     const isEmptied = start?.deleted && start.char !== LINE_MARKER && items.size === size;
@@ -144,7 +168,7 @@ export class UndoHistory {
         ? { ...effect, items, before: effect.before.filter((_, i) => heirs[i]) }
         : { ...effect, items };
     };
-    const refused = this.undos.filter(({ effects }) => areUnsaved(effects));
+    const refused = this.steps.undos.filter(({ effects }) => areUnsaved(effects));
     for (const group of [...this.done, ...refused.map((undo) => undo.group).reverse()]) {
       const previous = history.done.at(-1);
       history.record(
@@ -154,6 +178,8 @@ export class UndoHistory {
       const heir = history.done.at(-1);
       if (heir && heir !== previous) history.turns.set(heir, this.turns.get(group) ?? 0);
     }
+    // The copy may have been erased since it was made.
+    history.steps.erasures = this.message.erasures;
     return history;
   }
 

@@ -112,6 +112,16 @@ export class Conversation {
     return this.parts.outbox.state(this.id);
   }
 
+  /**
+   * Whether the document has all that the account's server has. It is false while the connection is
+   * down, and from `pause` or a new connection until it has caught up. Edit unasked only while it holds.
+   */
+  get isCurrent(): boolean {
+    // A server sends its whole list of cursors only to a viewer who lacks no version.
+    const hasCaughtUp = this.presence.isLasting && this.host.state !== "catchingUp";
+    return this.access === "open" && !this.takeover && hasCaughtUp;
+  }
+
   /** The latest, until `Client.dismissRefusal`. Meanwhile `saveState` is never "saved". */
   get refusal(): Refusal | undefined {
     return this.parts.outbox.refusalIn(this.id);
@@ -279,11 +289,13 @@ export class Conversation {
    */
   pause(): void {
     const isAtRest = this.isSettled && !this.takeover && !this.awaitsSnapshot;
-    if (this.access !== "open" || !isAtRest || this.unsavedDeltas.length > 0) return;
+    if (this.isPaused || this.access !== "open" || !isAtRest || this.unsavedDeltas.length > 0)
+      return;
     this.isPaused = true;
     this.cursor.stop();
     this.presence.clear();
     this.parts.subscriptions.close(this.id);
+    this.parts.announcer.tell(this.changes);
   }
 
   resume(): void {
@@ -417,8 +429,10 @@ export class Conversation {
         return;
       }
       this.parts.outbox.cameBack(writer.id, Number(number));
+      const { erasures } = document;
       const edited = document.leap(content, unseen, writer.confirmUpTo(Number(number)));
       loadAuthorships(document, authorships);
+      if (document.erasures !== erasures) this.endErasedWriter();
       for (const id of edited) this.parts.announcer.tell(this.othersEdits, id);
     } catch {
       this.reload();
@@ -512,6 +526,7 @@ export class Conversation {
     this.stop();
     this.parts.subscriptions.close(this.id);
     this.access = "released";
+    this.parts.announcer.tell(this.changes);
   }
 
   private ask(request: Pick<OpenRequest, "version" | "hash" | "writer">): void {
@@ -561,13 +576,16 @@ export class Conversation {
     }
     const end = document.applyRemote(change);
     if (mine) this.earlierWriters.noteSaved(change.writer, change.number, byVersion);
-    // This writer's next delta would name its last, and so confirm a guess at what that held.
-    if (isErasure(change) && this.isSettled && !this.takeover)
-      this.writer = new Writer(this.id, this.parts.address);
+    if (isErasure(change)) this.endErasedWriter();
     if (!end || mine) return;
     if (!isErasure(change)) this.presence.edited(change, end, this.host.state === "live");
     for (const op of change.ops)
       if (op.kind === "edit") this.parts.announcer.tell(this.othersEdits, op.message);
+  }
+
+  /** This writer's next delta would name its last, and so confirm a guess at what that held. */
+  private endErasedWriter(): void {
+    if (this.isSettled && !this.takeover) this.writer = new Writer(this.id, this.parts.address);
   }
 
   /**
