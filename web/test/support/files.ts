@@ -80,3 +80,15 @@ export async function bobAttaches() {
   const becomes = (...texts: string[]) => expect.poll(() => named(alice)).toEqual(texts);
   return { alice, bob, release, arrive, becomes };
 }
+
+/** How many files wait on the device's disk. */
+export function keptFiles({ page }: Person): Promise<number> {
+  return page.evaluate(async () => {
+    const opening = indexedDB.open("lattice.files");
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const count = opening.result.transaction("files").objectStore("files").count();
+    await new Promise((resolve) => (count.onsuccess = resolve));
+    opening.result.close();
+    return count.result;
+  });
+}

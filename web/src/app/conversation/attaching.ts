@@ -9,6 +9,7 @@ import {
 import { historyOf, type MessageEditor } from "../editor/message-editor";
 import { isPicture } from "../files/shelf";
 import { type Arrival, type Destination, Upload, uploads } from "../files/uploads";
+import { caughtUp } from "./dozing";
 import { isGone } from "./outline";
 import { OwnMessage, spanOf } from "./own-message";
 import type { Scene } from "./scene";
@@ -71,6 +72,8 @@ class Attachment implements Destination {
       address: stage.author,
       conversation: stage.id,
       message: message.id,
+      upload: crypto.randomUUID().slice(-12),
+      ahead: this.ahead.flatMap(({ own }) => own.label.upload ?? []),
       wasGone: isGone(message),
       position: message.items.positionAfter(letters.at(-1)),
       before: letters.map(({ char }) => char).join(""),
@@ -83,6 +86,8 @@ class Attachment implements Destination {
   async receive(arrival: Arrival): Promise<void> {
     const { info, file } = arrival;
     const { own } = this;
+    const { conversation, list } = this.stage.current;
+    if (conversation && list && !own.isDue) await caughtUp(conversation, arrival.cancelled);
     const { current } = this.stage;
     const target =
       current === this.stage ? this.message : current.document.message(this.message.id);
@@ -90,7 +95,7 @@ class Attachment implements Destination {
     if (!target || !current.list || !current.mayChange(target) || own.isDue)
       await own.post(arrival, (id) => current.document.message(id) !== undefined);
     else if (isGone(target) && !own.label.wasGone) own.offer();
-    else this.insert(spanOf(info), current, target);
+    else this.insert(spanOf(info, own.label.upload), current, target);
   }
 
   /** The editor shows it as it does others' edits, which spare the selection and a composition. */

@@ -1,8 +1,7 @@
 // Files whose tab was closed or reloaded before they were in their messages.
 import {
+  ANCHOR_MARKER,
   type Conversation,
-  type FileInfo,
-  fileOf,
   type Item,
   LINE_MARKER,
   type Message,
@@ -17,26 +16,21 @@ import {
   type Uploader,
 } from "../files/uploads";
 import { route } from "../shell/route";
+import { caughtUp } from "./dozing";
 import { isGone } from "./outline";
-import { OwnMessage, spanOf } from "./own-message";
+import { OwnMessage, spanOf, UPLOAD } from "./own-message";
 
 const LOOK_MS = 2000;
 const CHECK_MS = 100;
 const MOST_CHECKS = 100;
-
-/** The ids of those that this page has added, by `keyOf`. Items would not outlast a new snapshot. */
-const arrived = new Map<string, string>();
-
-function keyOf({ conversation, message }: Label, file: FileInfo | undefined): string {
-  return `${conversation} ${message} ${file?.digest} ${file?.name}`;
-}
 
 /** Sends an account's files whenever that may work, until the returned function is called. */
 export function keepSendingFiles(session: Session): () => void {
   const adopt = async () => {
     const left = await KeptFile.adopt(session.address).catch(() => []);
     const queue = left.map(
-      ({ file, label, kept }) => new Upload(file, new LeftFile(label, kept.id), kept),
+      ({ file, label, kept }) =>
+        new Upload(file, new LeftFile({ upload: kept.id, ...label }), kept),
     );
     for (const upload of queue) await upload.run(session);
   };
@@ -55,10 +49,7 @@ export function keepSendingFiles(session: Session): () => void {
 class LeftFile implements Destination {
   readonly own: OwnMessage;
 
-  constructor(
-    label: Label,
-    private readonly id: string,
-  ) {
+  constructor(label: Label) {
     this.own = new OwnMessage(label);
   }
 
@@ -66,27 +57,29 @@ class LeftFile implements Destination {
     if (this.own.isDue || !(await this.insert(arrival))) await this.own.post(arrival);
   }
 
-  private async insert({ info, session, cancelled }: Arrival): Promise<boolean> {
+  private async insert(arrival: Arrival): Promise<boolean> {
+    const { info, session, cancelled } = arrival;
     const { label } = this.own;
-    await showsAllTyping(session, session.open(label.conversation));
-    // The page may have shown it and left it meanwhile.
     const conversation = session.open(label.conversation);
     try {
-      cancelled.throwIfAborted();
+      await caughtUp(conversation, cancelled);
+      await showsAllTyping(session, conversation);
+      await caughtUp(conversation, cancelled);
+      // The page has shown it and left it meanwhile.
+      if (conversation.access === "released" && session.client.state !== "closed")
+        return await this.insert(arrival);
       const message = conversation.document?.message(label.message);
       if (!message || !conversation.mayChange(message)) return false;
       if (isGone(message) && !label.wasGone) this.own.offer();
       // Its tab may have gone just after adding it.
-      const key = keyOf(label, info);
-      const isIn = message.items.anchors.some((it) => keyOf(label, fileOf(it.attributes)) === key);
-      if (!isIn || arrived.has(key)) {
-        const left = placeOf(label, this.id, message);
-        conversation.edit((edits) => edits.insert(message, left, [spanOf(info)]));
+      if (!message.items.anchors.some((it) => uploadOf(it) === label.upload)) {
+        const left = placeOf(label, message);
+        conversation.edit((edits) => edits.insert(message, left, [spanOf(info, label.upload)]));
       }
-      arrived.set(key, this.id);
       return true;
     } finally {
-      if (route.peek().conversation !== conversation.id) session.leave(conversation);
+      const isLeft = conversation.access === "released";
+      if (!isLeft && route.peek().conversation !== conversation.id) session.leave(conversation);
     }
   }
 }
@@ -97,25 +90,34 @@ async function showsAllTyping({ store }: Uploader, conversation: Conversation): 
     const onDevice = await store.shared.unanswered(conversation.id).catch(() => []);
     const here = new Set(conversation.unsavedDeltas.map(({ writer }) => writer));
     const hasAll = onDevice.every(({ writer }) => here.has(writer));
-    if (conversation.access !== "loading" && hasAll && !conversation.earlierTyping()) return;
+    if (conversation.access !== "open" || (hasAll && !conversation.earlierTyping())) return;
     await new Promise((resolve) => setTimeout(resolve, CHECK_MS));
   }
 }
 
 /** The item on the left of its place. If the words there have been changed, that is the last. */
-function placeOf(label: Label, id: string, { items }: Message): Item | undefined {
-  const { position, before } = label;
+function placeOf({ position, before, ahead }: Label, { items }: Message): Item | undefined {
   const live = items.slice();
-  const letters = [...before];
-  const endsHere = (end: number) =>
-    letters.every((char, i) => live[end - letters.length + i]?.char === char) &&
-    items.positionAfter(live[end - 1]) >= position;
+  const backwards = [...before].reverse();
+  const endsHere = (end: number) => {
+    let at = end;
+    const matches = (char: string) => {
+      // Files that were still on their way have come among these letters since.
+      while (char !== ANCHOR_MARKER && uploadOf(live[at - 1])) at--;
+      return live[--at]?.char === char;
+    };
+    return backwards.every(matches) && items.positionAfter(live[end - 1]) >= position;
+  };
   let end = 0;
   while (end < live.length && !endsHere(end)) end++;
-  const isEarlier = ({ attributes }: Item) =>
-    (arrived.get(keyOf(label, fileOf(attributes))) ?? id) < id;
-  const isPassed = (item: Item | undefined) =>
-    item !== undefined && (isEarlier(item) || (end === 0 && item.char === LINE_MARKER));
+  const isPassed = (item: Item | undefined) => {
+    const upload = uploadOf(item);
+    return upload ? (ahead?.includes(upload) ?? true) : end === 0 && item?.char === LINE_MARKER;
+  };
   while (isPassed(live[end])) end++;
   return live[end - 1];
+}
+
+function uploadOf(item: Item | undefined): string | undefined {
+  return item?.attributes.get(UPLOAD);
 }

@@ -126,9 +126,9 @@ export class MessageActions {
    * A deletion is for good, so this waits for the visit's end, which is also the end of undo.
    */
   sweep(): void {
-    const { conversation, document, session } = this.stage;
+    const { conversation, document } = this.stage;
     const peers = conversation?.presence.peers ?? [];
-    const isCurrent = session.client.state === "connected" && conversation?.host.state === "live";
+    const isCurrent = conversation?.isCurrent && conversation.host.state === "live";
     for (const message of this.begun) {
       const mayBeTaken =
         message.editors.length > 0 ||

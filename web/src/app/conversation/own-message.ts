@@ -1,10 +1,12 @@
 import { signal } from "@preact/signals";
 import {
   ANCHOR_MARKER,
+  attributesOf,
   attributesOfFile,
   type FileInfo,
   HttpError,
   newSecret,
+  patched,
   type Span,
 } from "../../client";
 import type { Label } from "../files/kept-files";
@@ -14,8 +16,12 @@ import { toast } from "../ui/toasts";
 
 const DELETED = "Its message has been deleted. Try again to add it as a message of its own.";
 
-export function spanOf(info: FileInfo): Span {
-  return { text: ANCHOR_MARKER, attributes: attributesOfFile(info) };
+/** The attribute by which a later page knows that a file which it has taken over is in its message. */
+export const UPLOAD = "upload";
+
+export function spanOf(info: FileInfo, upload = ""): Span {
+  const attributes = patched(attributesOfFile(info), attributesOf({ [UPLOAD]: upload }));
+  return { text: ANCHOR_MARKER, attributes };
 }
 
 /** What becomes of a file that cannot go into the message to which it was attached. */

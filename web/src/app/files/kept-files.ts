@@ -9,6 +9,10 @@ export interface Label {
   readonly address: string;
   readonly conversation: string;
   readonly message: number;
+  /** Its item will carry this. A page of 0.6.0 left out both this and the next. */
+  readonly upload?: string;
+  /** The uploads that had yet to arrive when it was attached. At one place, they come first. */
+  readonly ahead?: readonly string[];
   readonly wasGone: boolean;
   /** Just after the letter on its left, counting deleted items. Edits can only raise it. */
   readonly position: number;
@@ -46,7 +50,7 @@ export class KeptFile {
   ) {}
 
   /** `isStored` is false if the disk would not take it. */
-  static add(file: File, label: Label): { kept: KeptFile; isStored: Promise<boolean> } {
+  static add(file: Promise<File>, label: Label): { kept: KeptFile; isStored: Promise<boolean> } {
     lastMs = Math.max(lastMs + 1, Date.now());
     const id = `${lastMs}/${crypto.randomUUID()}`;
     const kept = new KeptFile(id, lockOf(id));
@@ -92,8 +96,9 @@ export class KeptFile {
     }).then(async (isGone) => isGone && (await this.lock)?.());
   }
 
-  private write(label: Label, file?: File): Promise<boolean> {
+  private write(label: Label, copy?: Promise<File>): Promise<boolean> {
     return this.change(async (db) => {
+      const file = await copy;
       const tx = db.transaction(["labels", "files"], "readwrite", { durability: "strict" });
       if (!file && !(await tx.objectStore("labels").getKey(this.id))) return;
       await Promise.all([

@@ -69,21 +69,19 @@ export class Upload {
   private readonly cancelling = new AbortController();
   /** Whether the server has come back since this try began. */
   private hasNewChance = false;
+  /** The bytes as they were attached. Unset while they could not be read. */
+  private copy: Promise<File> | undefined;
   private pauseMs = FIRST_PAUSE_MS;
   private timer: ReturnType<typeof setTimeout> | undefined;
 
   /** `kept` is given for one that is on the disk already. */
   constructor(
-    readonly file: File,
+    public file: File,
     readonly destination: Destination,
-    private readonly kept?: KeptFile,
+    private kept?: KeptFile,
   ) {
     this.isStored.value = kept !== undefined;
-    if (!kept && !this.isTooLarge) {
-      const { kept, isStored } = KeptFile.add(file, this.label);
-      this.kept = kept;
-      void isStored.then((it) => (this.isStored.value = it));
-    }
+    if (!this.isTooLarge) this.copy = kept ? Promise.resolve(file) : this.keep();
     uploads.value = [...uploads.value, this];
   }
 
@@ -101,21 +99,22 @@ export class Upload {
   }
 
   async run(session: Uploader): Promise<void> {
-    const { destination, file, kept } = this;
+    const { destination } = this;
     const cancelled = this.cancelling.signal;
     clearTimeout(this.timer);
     this.willRetry = this.hasNewChance = false;
     this.trouble.value = undefined;
     try {
       if (this.isTooLarge) throw new Error(`A file is at most ${sizeLabel(MOST_FILE_BYTES)}.`);
-      await checkReadable(file);
+      cancelled.throwIfAborted();
+      const file = await (this.copy ??= this.keep());
       const name = safeFileName(file.name);
       const send = sendWithProgress(file, cancelled, (bytes) => (this.sentBytes.value = bytes));
       const digest = await session.api.addFile(this.label.conversation, name, file, send);
       const shape = await shapeOf(file);
       cancelled.throwIfAborted();
       const info = { digest, name, type: file.type, size: file.size, ...shape };
-      await destination.receive({ info, file, kept, session, cancelled });
+      await destination.receive({ info, file, kept: this.kept, session, cancelled });
       // The disk keeps the file until it has the edit that names it.
       this.end(session.store.written());
     } catch (error) {
@@ -135,6 +134,21 @@ export class Upload {
     void droppable.then(() => this.kept?.drop());
   }
 
+  private keep(): Promise<File> {
+    const copy = copyOf(this.file);
+    const { kept, isStored } = KeptFile.add(copy, this.label);
+    this.kept = kept;
+    void isStored.then((it) => (this.isStored.value = it));
+    copy.then(
+      (file) => (this.file = file),
+      () => {
+        this.copy = undefined;
+        kept.drop();
+      },
+    );
+    return copy;
+  }
+
   private fail(error: unknown, session: Uploader): void {
     this.willRetry = error instanceof HttpError && isPassing(error);
     this.trouble.value = explain(error);
@@ -151,11 +165,10 @@ function explain(error: unknown): string {
     : troubleOf(error);
 }
 
-/** Otherwise its failure would pass for the server's. */
-async function checkReadable(file: File): Promise<void> {
-  const reader = file.stream().getReader();
-  await reader.read().catch(() => {
+/** A file that was picked only refers to the disk, where its bytes may change or go. */
+async function copyOf(file: File): Promise<File> {
+  const bytes = await new Response(file.stream()).blob().catch(() => {
     throw new Error("It cannot be read. If it is a folder, make a zip file of it first.");
   });
-  await reader.cancel();
+  return new File([bytes], file.name, { type: file.type });
 }
