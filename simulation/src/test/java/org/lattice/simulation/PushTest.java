@@ -1,6 +1,7 @@
 package org.lattice.simulation;
 
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.MentionsTest.mention;
 
@@ -9,9 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,10 +189,33 @@ class PushTest extends ShardStory {
 
     checks.forEach(
         (address, check) -> {
-          Future<Boolean> due = check.isStillDue();
+          var due = check.current();
           federation.await("it is checked", due::isDone);
-          assertThat(due.resultNow()).as(address).isEqualTo(address.equals(BOB));
+          assertThat(due.resultNow().isPresent()).as(address).isEqualTo(address.equals(BOB));
         });
+  }
+
+  @Test
+  void aPushThatWaitsHasOnlyWordsThatAreStillThere() {
+    delivery = new CompletableFuture<>();
+    User.type(alice, "hunter2 ");
+    mention(alice, BOB);
+    assertThat(pushed()).containsExactly(BOB);
+    assertThat(current(BOB).orElseThrow().getSnippet()).contains("hunter2");
+
+    int at = User.text(alice).indexOf("hunter2");
+    alice.edit(edit -> edit.delete(User.FIRST_MESSAGE, at, "hunter2".length()));
+    assertThat(current(BOB).orElseThrow().getSnippet()).contains("@you").doesNotContain("hunter2");
+
+    alice.edit(edit -> edit.delete(User.FIRST_MESSAGE, 0, User.text(alice).length()));
+    assertThat(current(BOB)).isEmpty();
+  }
+
+  private Optional<Push> current(String address) {
+    federation.runFor(ofSeconds(5));
+    var due = requireNonNull(checks.get(address)).current();
+    federation.await("it is checked", due::isDone);
+    return due.resultNow();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.lattice.domain.setup;
 
+import java.util.Optional;
 import java.util.concurrent.Future;
 import org.lattice.domain.proto.AttentionProto.Push;
 
@@ -10,6 +11,7 @@ public interface Pushes {
 
   /** Asked before each try, from any thread. It may never answer. */
   interface Check {
-    Future<Boolean> isStillDue();
+    /** The push with the words that its message has now, unless it is no longer due. */
+    Future<Optional<Push>> current();
   }
 }

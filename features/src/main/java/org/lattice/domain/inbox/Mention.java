@@ -34,6 +34,13 @@ public record Mention(
         : firstPresent(ledger, document, reader, rowsOfText(ledger, document, whom, readVersion));
   }
 
+  /** The one of {@code whom} that a version made in a message, unless it has left the text. */
+  public static @Nullable Mention at(
+      Ledger ledger, Conversation document, String whom, long version, long message) {
+    MentionRow row = MentionRows.at(ledger.store(), whom, document.id(), version, message);
+    return row == null ? null : firstPresent(ledger, document, "", List.of(row));
+  }
+
   /** Whether there was such a one, be it deleted since. */
   static boolean wasMade(
       Ledger ledger, Conversation document, String whom, String reader, long after) {

@@ -9,12 +9,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.lattice.document.Conversation;
 import org.lattice.domain.call.PendingCalls;
 import org.lattice.domain.call.UnavailableException;
+import org.lattice.domain.inbox.Mention;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
@@ -154,13 +157,37 @@ public final class Pusher implements Feature, Ledger.Listener {
       return earlier;
     }
     return new Fanout(
-        ledger, push -> pushes.send(push, () -> isStillDue(push)), due, loop.wallMillis());
+        ledger, push -> pushes.send(push, () -> current(push)), due, loop.wallMillis());
   }
 
   /** From any thread. It reads the latest commit, since this node may have been paused. */
-  private Future<Boolean> isStillDue(Push push) {
+  private Future<Optional<Push>> current(Push push) {
     return CompletableFuture.completedFuture(push)
-        .thenComposeAsync(_ -> calls.read(() -> leading && mayRead(push)), loop::execute);
+        .thenComposeAsync(
+            _ -> calls.read(() -> leading && mayRead(push) ? reworded(push) : Optional.empty()),
+            loop::execute);
+  }
+
+  /** Its words may have been deleted or erased since it was made. It may fail as the next does. */
+  private Optional<Push> reworded(Push push) {
+    PushDue due = push.getDue();
+    ConversationCopy copy = ledger.conversation(due.getConversation());
+    try {
+      if (!ledger.cache().hasRoomFor(copy) || ledger.documents().advance(copy)) {
+        throw new UnavailableException("its conversation is being read");
+      }
+    } catch (Documents.FailedCheck failure) {
+      leader.accept(failure.remedy());
+    }
+    Conversation document = ledger.documents().of(copy);
+    return Optional.ofNullable(
+            Mention.at(ledger, document, due.getWhom(), due.getVersion(), push.getMessage()))
+        .map(
+            mention ->
+                push.toBuilder()
+                    .setTitle(document.attributes().getOrDefault("title", ""))
+                    .setSnippet(mention.snippet())
+                    .build());
   }
 
   /** If it fails, the sender asks again later. */

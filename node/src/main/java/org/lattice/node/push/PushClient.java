@@ -97,7 +97,7 @@ public final class PushClient implements Pushes {
         warn("too many are waiting");
         return CompletableFuture.completedFuture(null);
       }
-      return deliver(push, check, threads, 0)
+      return deliver(check, threads, 0)
           .whenComplete(
               (_, failure) -> {
                 room.release(bytes);
@@ -107,23 +107,25 @@ public final class PushClient implements Pushes {
               });
     }
 
-    private CompletableFuture<Void> deliver(
-        Push push, Check check, Executor when, long pausedSeconds) {
-      return CompletableFuture.supplyAsync(() -> attemptIfDue(push, check, pausedSeconds), when)
+    private CompletableFuture<Void> deliver(Check check, Executor when, long pausedSeconds) {
+      return CompletableFuture.supplyAsync(() -> attemptIfDue(check, pausedSeconds), when)
           .thenCompose(
               pause ->
                   pause == 0
                       ? CompletableFuture.completedFuture(null)
                       : deliver(
-                          push,
                           check,
                           CompletableFuture.delayedExecutor(pause, SECONDS, threads),
                           pausedSeconds + pause));
     }
 
-    private long attemptIfDue(Push push, Check check, long pausedSeconds) {
+    private long attemptIfDue(Check check, long pausedSeconds) {
       try {
-        return check.isStillDue().get(ANSWER_SECONDS, SECONDS) ? attempt(push, pausedSeconds) : 0;
+        return check
+            .current()
+            .get(ANSWER_SECONDS, SECONDS)
+            .map(push -> attempt(push, pausedSeconds))
+            .orElse(0L);
       } catch (ExecutionException | TimeoutException | InterruptedException e) {
         return again(pausedSeconds, 0, e.toString());
       }

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,7 +31,7 @@ import org.lattice.domain.setup.Pushes;
 /** The browser tests decrypt what is sent. */
 @Timeout(120)
 class PushClientTest {
-  private static final Pushes.Check DUE = () -> completedFuture(true);
+  private final Pushes.Check due = () -> completedFuture(Optional.of(largest()));
 
   private final HttpServer service =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -62,14 +63,18 @@ class PushClientTest {
   @Test
   void theLargestPushFitsAndIsRepeatedUntilItIsTaken() throws Exception {
     statuses.addAll(List.of(503, 429));
-    client.send(largest(), DUE).get();
+    client.send(largest(), due).get();
     assertThat(bodyBytes).hasSize(3).allMatch(bytes -> bytes <= 4096);
   }
 
   @Test
   void aPushIsNotRepeatedOnceItIsNoLongerDue() throws Exception {
     statuses.add(503);
-    client.send(largest(), () -> completedFuture(bodyBytes.isEmpty())).get();
+    client
+        .send(
+            largest(),
+            () -> completedFuture(Optional.of(largest()).filter(_ -> bodyBytes.isEmpty())))
+        .get();
     assertThat(bodyBytes).hasSize(1);
   }
 
@@ -77,15 +82,15 @@ class PushClientTest {
   void aServiceMayAskForFiveMinutes() {
     statuses.add(429);
     retryAfter = "300";
-    Future<?> sent = client.send(largest(), DUE);
+    Future<?> sent = client.send(largest(), due);
     assertThatThrownBy(() -> sent.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
   }
 
   @Test
   void anEndpointThatIsGoneIsLeftAlone() throws Exception {
     statuses.add(410);
-    client.send(largest(), DUE).get();
-    client.send(largest(), DUE).get();
+    client.send(largest(), due).get();
+    client.send(largest(), due).get();
     assertThat(bodyBytes).hasSize(1);
   }
 
@@ -97,11 +102,11 @@ class PushClientTest {
     Push crowded = toAll.setTitle("").build();
     List<Future<?>> sent = new ArrayList<>();
     for (int i = 0; i < 1000; i++) {
-      sent.add(client.send(crowded, DUE));
+      sent.add(client.send(crowded, () -> completedFuture(Optional.of(crowded))));
     }
     sent.get(100).get();
     int before = bodyBytes.size();
-    sent.add(client.send(named, DUE));
+    sent.add(client.send(named, () -> completedFuture(Optional.of(named))));
     for (Future<?> one : sent) {
       one.get();
     }
@@ -111,13 +116,13 @@ class PushClientTest {
   @Test
   void aRedirectIsNotFollowed() throws Exception {
     statuses.add(307);
-    client.send(largest(), DUE).get();
+    client.send(largest(), due).get();
     assertThat(bodyBytes).hasSize(1);
   }
 
   @Test
   void aServiceThatWasTakenOffTheListGetsNothing() throws Exception {
-    new PushClient("a.test", new PushServices(List.of())).send(largest(), DUE).get();
+    new PushClient("a.test", new PushServices(List.of())).send(largest(), due).get();
     assertThat(bodyBytes).isEmpty();
   }
 
