@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 /** The search for text that should be gone must find it wherever it still is. */
@@ -46,6 +47,15 @@ class FindTextTest extends OperationsFixture {
     assertThat(inData.status()).isEqualTo(3);
     assertThat(find("never typed", backup).succeeds()).isEqualTo("It is not there.\n");
     assertThat(find("never typed", data).output()).doesNotContain("found");
+
+    assertThat(find("never typed\r\n" + UPLOADED + " \r", backup).status()).isEqualTo(3);
+    assertThat(find("never typed\n4711", backup).output()).contains("line 2 is too short");
+    Path packed = dir.resolve("packed");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(packed))) {
+      Files.copy(backup, out);
+    }
+    assertThat(find("never typed", packed).status()).isEqualTo(4);
+    assertThat(find(TYPED, Files.createDirectory(dir.resolve("empty"))).status()).isEqualTo(4);
 
     Path cut = Files.write(dir.resolve("cut"), Arrays.copyOf(Files.readAllBytes(backup), 200));
     assertThat(find("never typed", cut).status()).isEqualTo(4);

@@ -26,7 +26,8 @@ public final class FindTextCommand implements Callable<Integer> {
       names = "--text-file",
       paramLabel = "FILE",
       required = true,
-      description = "Holds the text, which so stays out of your shell's history.")
+      description =
+          "Holds the text, which so stays out of your shell's history. Each line is sought, exactly.")
   private Path text;
 
   @Parameters(paramLabel = "PATH", arity = "1..*", description = "Data folders and backups.")
@@ -36,7 +37,7 @@ public final class FindTextCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Residue residue;
     try {
-      residue = new Residue(ConfigFile.readText(text).strip());
+      residue = new Residue(ConfigFile.readText(text));
     } catch (IllegalArgumentException e) {
       throw new IOException(text + ": " + e.getMessage(), e);
     }
@@ -48,10 +49,14 @@ public final class FindTextCommand implements Callable<Integer> {
       out.printf("found\t%s\t%s\t%s%n", one.file(), one.place(), one.conversation());
     }
     residue.unread().forEach(one -> out.printf("unread\t%s\t%s%n", one.file(), one.reason()));
+    residue
+        .unsought()
+        .forEach(line -> out.printf("unread\t%s\tline %d is too short to seek%n", text, line));
+    boolean sure = residue.unread().isEmpty() && residue.unsought().isEmpty();
     if (residue.findings().isEmpty()) {
-      out.println(residue.unread().isEmpty() ? "It is not there." : "It is not in what was read.");
+      out.println(sure ? "It is not there." : "It is not in what was read.");
     }
     out.flush();
-    return !residue.findings().isEmpty() ? FOUND : residue.unread().isEmpty() ? 0 : UNSURE;
+    return !residue.findings().isEmpty() ? FOUND : sure ? 0 : UNSURE;
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.MessageInfo;
@@ -29,9 +30,11 @@ final class Contents {
 
   private final Needle needle;
   private final BiConsumer<String, String> found;
+  private final Consumer<String> unread;
 
   /** {@code found} is given a table or the log, and the conversation if that is known. */
-  Contents(Needle needle, BiConsumer<String, String> found) {
+  Contents(Needle needle, BiConsumer<String, String> found, Consumer<String> unread) {
+    this.unread = unread;
     this.needle = needle;
     this.found = found;
   }
@@ -60,6 +63,10 @@ final class Contents {
     }
     if (decoded || needle.isIn(key) || needle.isIn(value)) {
       found.accept(String.valueOf(table), conversation);
+    } else if (table == Keys.FILE_CHUNK
+        && Keys.number(key, key.length - Long.BYTES) == 0
+        && Archives.begin(value)) {
+      unread.accept("an upload to " + conversation + " is compressed, or an archive");
     }
   }
 
@@ -114,7 +121,7 @@ final class Contents {
 
   private boolean isIn(Conversation document) {
     for (MessageInfo message : document.messages()) {
-      if (document.text(message.id()).contains(needle.text())) {
+      if (needle.isIn(document.text(message.id()))) {
         return true;
       }
     }

@@ -86,11 +86,19 @@ public final class Residue {
     return unread;
   }
 
+  /** The numbers of the text's lines that are too short to be sought. */
+  public List<Integer> unsought() {
+    return needle.tooShort();
+  }
+
   /** A file, or a folder with all that is in it. */
   public void search(Path path) throws IOException {
     List<Path> all;
     try (Stream<Path> walk = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
       all = walk.sorted().toList();
+    }
+    if (all.stream().noneMatch(Files::isRegularFile)) {
+      unread.add(new Unread(path, "it has no file"));
     }
     for (Path one : all) {
       if (isIndex(one)) {
@@ -103,7 +111,10 @@ public final class Residue {
 
   private void searchFile(Path file) throws IOException {
     Contents contents =
-        new Contents(needle, (place, id) -> findings.add(new Finding(file, place, id)));
+        new Contents(
+            needle,
+            (place, id) -> findings.add(new Finding(file, place, id)),
+            reason -> unread.add(new Unread(file, reason)));
     BiConsumer<byte[], byte[]> rows =
         (key, row) -> attempt(file, () -> contents.searchRow(key, row));
     String name = file.getFileName().toString();
@@ -117,6 +128,8 @@ public final class Residue {
           entry -> attempt(file, () -> contents.searchEntry(entry)));
     } else if (isIndex(file.resolveSibling("")) && Files.size(file) > 0) {
       unread.add(new Unread(file, "it is in no whole segment of the index"));
+    } else if (Archives.is(file)) {
+      unread.add(new Unread(file, "it is compressed, or an archive; unpack it"));
     } else {
       searchIfBackup(file, rows);
     }
@@ -203,9 +216,11 @@ public final class Residue {
     SegmentInfos alone = new SegmentInfos(info.getVersion().major);
     alone.add(new SegmentCommitInfo(info, 0, 0, -1, -1, -1, id));
     try (DirectoryReader reader = StandardDirectoryReader.open(files, alone, null, null)) {
-      String word = Grams.withSingleSpaces(Folding.fold(needle.text()));
-      if (new IndexSearcher(reader).count(Grams.query(List.of(word))) > 0) {
-        findings.add(new Finding(folder, "index", ""));
+      for (String line : needle.lines()) {
+        String word = Grams.withSingleSpaces(Folding.fold(line));
+        if (new IndexSearcher(reader).count(Grams.query(List.of(word))) > 0) {
+          findings.add(new Finding(folder, "index", ""));
+        }
       }
     }
     info.files().forEach(name -> indexed.add(folder.resolve(name)));
