@@ -68,6 +68,11 @@ public interface StoreFiles {
     return List.of();
   }
 
+  /** Whether files that its last compaction replaced are still there, as for an open view. */
+  default boolean keepsReplacedFiles() {
+    return false;
+  }
+
   /** Flushes the store first. */
   Image image();
 

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -56,6 +57,7 @@ final class RocksFiles implements StoreFiles {
   private final FileDisk own;
   private final FileDisk arrivals;
   private final AtomicInteger images = new AtomicInteger();
+  private volatile List<String> replaced = List.of();
 
   RocksFiles(RocksStore store, Path folder) {
     this.store = store;
@@ -100,6 +102,25 @@ final class RocksFiles implements StoreFiles {
         own.list().stream().filter(name -> name.startsWith(IMAGE)).map(folder::resolve);
     return Stream.concat(images, ShardFolders.oldDataBeside(folder).stream())
         .map(Path::toString)
+        .toList();
+  }
+
+  @Override
+  public boolean keepsReplacedFiles() {
+    return !Collections.disjoint(replaced, unused());
+  }
+
+  /** A manual compaction has ended. */
+  void compacted() {
+    replaced = unused();
+  }
+
+  /** That includes any which is still being written. */
+  private List<String> unused() {
+    List<String> all = own.list();
+    Set<String> live = store.liveFiles();
+    return all.stream()
+        .filter(name -> (isTable(name) || name.startsWith("MANIFEST-")) && !live.contains(name))
         .toList();
   }
 

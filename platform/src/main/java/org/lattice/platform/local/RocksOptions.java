@@ -1,10 +1,15 @@
 package org.lattice.platform.local;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -52,7 +57,7 @@ final class RocksOptions implements AutoCloseable {
   }
 
   Options database(LRUCache cache) {
-    return new Options()
+    return rollingManifests()
         .setCreateIfMissing(true)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         // Writes spread over all conversations, so each levelled compaction rewrote a whole
@@ -91,6 +96,20 @@ final class RocksOptions implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true));
+  }
+
+  /**
+   * A manifest lists the first and last keys of every table that it has known, and a key may have
+   * an erased file's digest. So each change of the tables begins a new one.
+   */
+  private static Options rollingManifests() {
+    Properties settings = new Properties();
+    settings.setProperty("max_manifest_file_size", "1");
+    settings.setProperty("max_manifest_space_amp_pct", "0");
+    try (DBOptions whole = requireNonNull(DBOptions.getDBOptionsFromProps(settings));
+        ColumnFamilyOptions family = new ColumnFamilyOptions()) {
+      return new Options(whole, family);
+    }
   }
 
   /**

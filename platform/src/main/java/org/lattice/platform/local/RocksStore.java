@@ -1,5 +1,7 @@
 package org.lattice.platform.local;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
@@ -35,6 +37,8 @@ final class RocksStore implements DurableStore {
 
   /** Asking RocksDB takes its lock, so that is done once for so many bytes written. */
   private static final long CHECK_BYTES = 1 << 20;
+
+  private static final byte[] NO_KEY = {-1, -1};
 
   private final Path folder;
   private final RocksFiles files;
@@ -123,6 +127,10 @@ final class RocksStore implements DurableStore {
                     ManualCompaction.run(db.rocks, options);
                   }
                   if (!options.canceled()) {
+                    // The manifest has each table's first and last key until the next change.
+                    write(new Batch().delete(NO_KEY));
+                    flush();
+                    files.compacted();
                     write(afterwards);
                   }
                   return true;
@@ -132,6 +140,15 @@ final class RocksStore implements DurableStore {
   @Override
   public long tableBytes() {
     return call(db -> db.rocks.getLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  /** The names of the files that it needs. */
+  Set<String> liveFiles() {
+    return call(
+        db ->
+            db.rocks.getLiveFiles(false).files.stream()
+                .map(name -> name.substring(name.lastIndexOf('/') + 1))
+                .collect(toSet()));
   }
 
   void beforeOpening(Runnable task) {

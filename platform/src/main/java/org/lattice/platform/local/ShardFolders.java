@@ -37,6 +37,9 @@ public final class ShardFolders {
   private static final String LEFT_BEHIND = "left-behind";
   private static final Pattern ASIDE = Pattern.compile("shard-([0-9]{1,5})-.*");
 
+  /** A restore keeps what it has taken from old data in a file, until that is logged. */
+  private static final Pattern OLD = Pattern.compile(SET_ASIDE + "|salvage-");
+
   /** In this order, since a store without its log is only an old disk. */
   private static final List<String> PARTS = List.of("log", "store");
 
@@ -89,17 +92,22 @@ public final class ShardFolders {
     return copies;
   }
 
-  /** All that has been set aside on the node that has this store. */
+  /** All that has been set aside on this node. */
+  public List<Path> oldData() throws IOException {
+    return Stream.concat(
+            MoreFiles.listFiles(root).stream()
+                .filter(file -> OLD.matcher(file.getFileName().toString()).lookingAt()),
+            leftBehind().stream().map(Copy::folder))
+        .toList();
+  }
+
+  /** The same on the node that has this store. */
   static List<Path> oldDataBeside(Path store) {
     Path own = store.toAbsolutePath().resolveSibling("");
     Path root =
         own.resolveSibling("").endsWith(NAME) ? own.resolveSibling("").resolveSibling("") : own;
     try {
-      return Stream.concat(
-              MoreFiles.listFiles(root).stream()
-                  .filter(file -> file.getFileName().toString().startsWith(SET_ASIDE)),
-              new ShardFolders(root).leftBehind().stream().map(Copy::folder))
-          .toList();
+      return new ShardFolders(root).oldData();
     } catch (IOException e) {
       throw FileDisk.failure("list", root, e);
     }

@@ -1,8 +1,12 @@
 package org.lattice.platform.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,37 @@ class ManualCompactionTest {
     } finally {
       store.close();
       other.close();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void noFileKeepsADeletedKeyOnceTheReplacedOnesAreGone(@TempDir Path dir) throws Exception {
+    byte[] key = "a key with a digest".getBytes(UTF_8);
+    RocksStore store = new RocksStore(dir);
+    store.open();
+    try {
+      store.write(new Store.Batch().put(key, DONE));
+      store.flush();
+      var early = store.view();
+      store.write(new Store.Batch().delete(key));
+      store.flush();
+      store.compact(new Store.Batch().put(DONE, DONE));
+      var late = store.view();
+      early.close();
+      awaitDone(store);
+      assertThat(store.files().keepsReplacedFiles()).isTrue();
+
+      late.close();
+      while (store.files().keepsReplacedFiles()) {
+        Thread.sleep(5);
+      }
+
+      for (Path file : MoreFiles.listFiles(dir)) {
+        assertThat(Bytes.indexOf(Files.readAllBytes(file), key)).as("%s", file).isNegative();
+      }
+    } finally {
+      store.close();
     }
   }
 
