@@ -57,7 +57,7 @@ groups:
           unless max by (job) (lattice_upgrading) > 0
         for: 1h
       - alert: LatticeScrubUnfinished
-        expr: max by (job) (lattice_unfinished_scrubs) > 0
+        expr: max by (job) (lattice_unfinished_scrubs - lattice_resting_scrubs) > 0
         for: 26h
       - alert: LatticeCertificateExpiring
         expr: lattice_certificate_expiry_timestamp_seconds - time() < 14 * 86400

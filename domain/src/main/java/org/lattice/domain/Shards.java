@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -67,6 +68,7 @@ public final class Shards {
   private static final int INNER_CHANNEL = 3;
   private static final int PASSAGE_CHANNEL = 4;
   private static final int FORMAT_WITH_TRUNKS = 6;
+  private static final int MOST_OLD_FOLDERS = 8;
 
   private final Settings settings;
   private final IntFunction<ReplicaSettings> replicaSettings;
@@ -246,6 +248,7 @@ public final class Shards {
         .setKeysDigest(keyring.fullDigest())
         .setBusy((float) processorLoad.share())
         .setFreeBytes(machine.freeBytes())
+        .addAllOldData(Iterables.limit(machine.oldData(), MOST_OLD_FOLDERS))
         .setHeapBytes(settings.budget().heapBytes())
         .addAllCopies(posts.reports())
         .setUpMillis(NANOSECONDS.toMillis(root().loop().nanos() - startNanos));

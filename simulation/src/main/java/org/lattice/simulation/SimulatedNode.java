@@ -57,6 +57,7 @@ public final class SimulatedNode {
   private String zone = "";
   private int cores = 1;
   private long freeBytes = 1L << 40;
+  private List<String> oldData = List.of();
   private SplitLimits splitLimits = SplitLimits.NEVER;
 
   private record Life(SimulatedProcess process, Shards shards) {}
@@ -149,6 +150,11 @@ public final class SimulatedNode {
 
   public void claimFreeBytes(long bytes) {
     freeBytes = bytes;
+  }
+
+  /** The folders that it says it has set aside. */
+  public void setOldData(String... folders) {
+    oldData = List.of(folders);
   }
 
   /** Takes effect at the next start. */
@@ -250,6 +256,11 @@ public final class SimulatedNode {
     @Override
     public long busyNanos() {
       return process.busyNanos() / cores;
+    }
+
+    @Override
+    public List<String> oldData() {
+      return oldData;
     }
 
     @Override

@@ -26,6 +26,9 @@ public interface Machine {
   /** On the disk that has its data. Negative if that disk does not say. */
   long freeBytes();
 
+  /** The folders that it has set aside, or the one that it cannot list. */
+  List<String> oldData();
+
   /** They apply while this node leads the root. */
   SplitLimits splitLimits();
 

@@ -2,6 +2,7 @@ package org.lattice.domain.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -9,13 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Names;
+import org.lattice.domain.erasure.Scrubs;
 import org.lattice.domain.ledger.ConversationCache;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.placing.Membership;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
-import org.lattice.domain.proto.RecordsProto.ScrubRow;
 import org.lattice.domain.proto.ShardProto.Member;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -82,12 +83,15 @@ public final class Operator {
     return row == null ? 0 : Longs.fromByteArray(row);
   }
 
-  /** As far as this node's copy of the root knows. */
-  public long unfinishedScrubs() {
+  /** It is soon answered, and with none unless this node has a copy of the root. */
+  public CompletableFuture<Scrubs.Progress> scrubs() {
     Services services = domain.services();
-    ScrubRow scrubs =
-        services == null ? ScrubRow.getDefaultInstance() : services.ledger().erasures().scrubs();
-    return scrubs.getBegun() - scrubs.getFinished();
+    return services == null
+        ? completedFuture(Scrubs.Progress.NONE)
+        : services
+            .calls()
+            .follow(services.erasures().scrubs().glance())
+            .exceptionally(_ -> Scrubs.Progress.NONE);
   }
 
   /**

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.IntFunction;
 import org.lattice.domain.ledger.Checkpoints;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
+import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.ShardKey;
@@ -65,7 +67,7 @@ final class Stubs {
       return;
     }
     ConversationRow row = Changes.parse(stored);
-    if (row.getErasure() == ErasureStage.DROPPED) {
+    if (key[0] != Changes.ROW && isDropped(store, Keys.name(key, 1))) {
       return;
     }
     // A checkpoint names its history, but may have text that was erased later.
@@ -75,6 +77,12 @@ final class Stubs {
             && (key[0] != Changes.ROW || Changes.parse(value).getHash().equals(row.getHash())))) {
       store.write(new Store.Batch().put(key, value));
     }
+  }
+
+  /** A stub does not show that, and an earlier backup may be from before the scrub. */
+  private static boolean isDropped(Store store, String conversation) {
+    byte[] row = store.get(Keys.ERASURE.of(conversation));
+    return row != null && Stored.parse(ErasureRow.parser(), row).getStage() == ErasureStage.DROPPED;
   }
 
   private long shardKey(byte[] key) {

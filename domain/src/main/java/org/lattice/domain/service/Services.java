@@ -157,7 +157,8 @@ public final class Services {
             page -> leadership.tellSiblings(Note.newBuilder().setGivenPage(page)));
     erasures =
         new ShardErasures(
-            new ErasureParts(scope, ledger, leadership, shardCalls, environment, places::scrub),
+            new ErasureParts(
+                scope, ledger, leadership, shardCalls, environment, files::awaited, places::scrub),
             calls,
             gathering);
     News news = new News(scope, background, ledger, () -> environment.log().status().era());

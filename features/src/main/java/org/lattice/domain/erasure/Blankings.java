@@ -5,7 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
@@ -13,11 +14,10 @@ import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Erasures;
-import org.lattice.domain.ledger.FileRows;
+import org.lattice.domain.ledger.FileCensus;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
-import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
@@ -39,6 +39,7 @@ final class Blankings {
   private final Ledger ledger;
   private final Worker aside;
   private final BackgroundWork background;
+  private final FileDrops files;
 
   /** The first is being read. */
   private final SequencedMap<String, Reading> readings = new LinkedHashMap<>();
@@ -47,13 +48,14 @@ final class Blankings {
       long end,
       int bytes,
       Function<Conversation, @Nullable BlankingPass> begin,
-      Consumer<BlankingPass> then) {}
+      BiConsumer<BlankingPass, FileCensus> then) {}
 
   Blankings(ErasureTerm term, Worker aside) {
     this.term = term;
     this.ledger = term.ledger();
     this.aside = term.loop().guard(aside);
     this.background = new BackgroundWork(term.loop());
+    this.files = new FileDrops(term);
   }
 
   /** Logs what the row has yet to say of the time and of scrubs. */
@@ -69,7 +71,8 @@ final class Blankings {
 
   /**
    * Checks the history up to a version, and runs the pass that {@code begin} makes of the document,
-   * if it makes one. It may do nothing, so the caller asks again while the ledger shows no effect.
+   * if it makes one, and a census of the files. It may do nothing, so the caller asks again while
+   * the ledger shows no effect.
    *
    * @param bytes of the notice that the two keep
    */
@@ -78,7 +81,7 @@ final class Blankings {
       long end,
       int bytes,
       Function<Conversation, @Nullable BlankingPass> begin,
-      Consumer<BlankingPass> then) {
+      BiConsumer<BlankingPass, FileCensus> then) {
     if (wouldRead(conversation)) {
       readings.put(conversation, new Reading(end, bytes, begin, then));
       if (readings.size() == 1) {
@@ -104,23 +107,27 @@ final class Blankings {
         && !Restores.areWithdrawing(ledger);
   }
 
-  /** Only in the turn in which it {@link #mayDrop}. The pass has found the files. */
-  void drop(String conversation, long mark, BlankingJob job, BlankingPass pass) {
-    List<List<String>> files = Lists.partition(List.copyOf(pass.files()), FILES_PER_STEP);
-    for (List<String> some : files.isEmpty() ? List.of(List.<String>of()) : files) {
-      BlankingStep.Builder step = BlankingStep.newBuilder().setMark(mark);
-      step.getDropBuilder()
-          .setJob(job)
-          .setHoldsPlaced(LegalHolds.placed(ledger.store()))
-          .addAllFiles(some)
-          .setVersion(pass.filesThrough())
-          .setEndHash(pass.endHash());
-      Command drop = Erasures.command(conversation, step);
-      // Until it is applied, a fetch can still log its file behind it.
-      boolean fetching =
-          some.stream().anyMatch(file -> FileRows.due(ledger.store(), conversation, file) != null);
-      term.rounds().add(drop, fetching ? () -> term.rounds().add(drop) : null);
-    }
+  /** Drops the files and then the text, for as long as it {@link #mayDrop}. */
+  void drop(String conversation, long mark, BlankingJob job, BlankingPass pass, FileCensus census) {
+    BlankingStep.Drop.Builder drop =
+        BlankingStep.Drop.newBuilder()
+            .setJob(job)
+            .setVersion(census.through())
+            .setEndHash(pass.endHash());
+    files.begin(
+        new FileDrops.Drop(
+            conversation,
+            mark,
+            census,
+            () -> mayDrop(conversation, mark),
+            digests -> {
+              drop.setHoldsPlaced(LegalHolds.placed(ledger.store()));
+              for (List<String> some :
+                  digests.isEmpty() ? List.of(digests) : Lists.partition(digests, FILES_PER_STEP)) {
+                drop.clearFiles().addAllFiles(some);
+                log(conversation, BlankingStep.newBuilder().setMark(mark).setDrop(drop));
+              }
+            }));
   }
 
   /** For a domain that has left, and so never gets the mark. */
@@ -165,22 +172,34 @@ final class Blankings {
     if (pass == null) {
       return skip();
     }
-    run(id, pass, reading.then());
+    BlankingRow row = term.erasures().ofMessages(id);
+    long settled = row == null ? 0 : row.getFilesSettled();
+    FileCensus census = new FileCensus(ledger.store(), copy, pass.erased(), settled, reading.end());
+    // A host makes its plan long before it drops anything.
+    boolean counts = !copy.hosted() || (row != null && row.getPlanned());
+    run(
+        pass::step,
+        () ->
+            run(
+                () -> counts && census.step(),
+                () -> {
+                  term.loop().execute(this::skip);
+                  if (!pass.hasFailed() && !census.hasFailed()) {
+                    reading.then().accept(pass, census);
+                  }
+                }));
     return false;
   }
 
-  private void run(String id, BlankingPass pass, Consumer<BlankingPass> then) {
+  private void run(BooleanSupplier step, Runnable then) {
     AtomicBoolean more = new AtomicBoolean();
     aside.submit(
-        () -> more.set(pass.step()),
+        () -> more.set(step.getAsBoolean()),
         () -> {
           if (more.get()) {
-            run(id, pass, then);
-            return;
-          }
-          term.loop().execute(this::skip);
-          if (!pass.hasFailed()) {
-            then.accept(pass);
+            run(step, then);
+          } else {
+            then.run();
           }
         },
         failure -> {

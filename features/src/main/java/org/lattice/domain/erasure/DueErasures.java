@@ -59,6 +59,9 @@ final class DueErasures implements Ledger.Listener {
   private int quietPasses;
   private boolean working;
 
+  /** No hold has changed since this pass began. */
+  private boolean current;
+
   DueErasures(ErasureTerm term, Consumer<String> look) {
     this.term = term;
     this.ledger = term.ledger();
@@ -71,6 +74,9 @@ final class DueErasures implements Ledger.Listener {
 
   @Override
   public void erased(ConversationCopy copy) {
+    if (copy.isErased() || copy.erasureMark() != 0) {
+      term.backlog().changed(copy.id());
+    }
     if (changed.size() < MOST_CHANGED) {
       changed.add(copy.id());
     }
@@ -82,6 +88,10 @@ final class DueErasures implements Ledger.Listener {
   /** A hold, a finished scrub or a restore's findings may concern any of them. */
   @Override
   public void applied(Command command) {
+    if (ShardErasures.writes(command, Keys.LEGAL_HOLD)) {
+      current = false;
+      term.backlog().setComplete(false);
+    }
     if (ShardErasures.writes(
         command,
         Keys.LEGAL_HOLD,
@@ -98,6 +108,7 @@ final class DueErasures implements Ledger.Listener {
   private void beginPass() {
     if (passed == null) {
       passed = "";
+      current = true;
       passNanos = term.loop().nanos();
       wake(0);
     } else {
@@ -147,7 +158,11 @@ final class DueErasures implements Ledger.Listener {
     String id = ids.poll();
     if (id != null) {
       look.accept(id);
+      term.backlog().note(id);
       return true;
+    }
+    if (passed == null && current) {
+      term.backlog().setComplete(true);
     }
     working = false;
     if (passed != null || !changed.isEmpty()) {

@@ -3,10 +3,14 @@ package org.lattice.domain.erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
+import org.lattice.domain.files.Awaited;
 import org.lattice.domain.host.EndedRoles;
+import org.lattice.domain.lead.Leader;
+import org.lattice.domain.lead.RowGate;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Keys;
@@ -16,7 +20,6 @@ import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Timekeeper;
 import org.lattice.domain.link.PeerChannel;
-import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
@@ -26,9 +29,21 @@ import org.lattice.protocol.proto.ErasureProto.ErasureState;
 
 /** What a leader's work on erasures runs on. */
 record ErasureTerm(
-    ScopedLoop loop, Ledger ledger, Rounds rounds, PeerChannels channels, Timekeeper time) {
+    ScopedLoop loop, Ledger ledger, Leader leader, Supplier<Awaited> awaited, Backlog backlog) {
   /** A member that is under a hold may be away. It has this long to copy what it lacks. */
   private static final long WAIT_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+  Rounds rounds() {
+    return leader.rounds();
+  }
+
+  RowGate gate() {
+    return leader.rowGate();
+  }
+
+  Timekeeper time() {
+    return leader.time();
+  }
 
   Erasures erasures() {
     return ledger.erasures();
@@ -55,11 +70,27 @@ record ErasureTerm(
   }
 
   /** Whether a host waits for this member before it drops what is erased. */
-  boolean awaits(String member, ErasureState heard, long sinceMillis) {
-    return heard == ErasureState.PENDING
-        && provenMillis() < sinceMillis + WAIT_MILLIS
-        && ledger.federatesWith(member)
-        && !erasures().isOutdated(member);
+  boolean awaits(String conversation, String member, ErasureState heard, long sinceMillis) {
+    boolean awaits =
+        heard == ErasureState.PENDING
+            && waits(sinceMillis)
+            && ledger.federatesWith(member)
+            && !erasures().isOutdated(member);
+    if (awaits) {
+      backlog.waits(conversation, member + " has yet to answer, and has seven days for that");
+    }
+    return awaits;
+  }
+
+  /** Whether a wait that began then has yet to run out. */
+  boolean waits(long sinceMillis) {
+    return provenMillis() < sinceMillis + WAIT_MILLIS;
+  }
+
+  /** Whether a peer may have the only copy of an erased file, which a hold may cover. */
+  boolean awaitsFiles(String peer, String conversation, long version, long sinceMillis) {
+    return (sinceMillis == 0 || waits(sinceMillis))
+        && awaited.get().from(peer, conversation, version);
   }
 
   /** The next few files of a conversation that this domain has yet to fetch. */
@@ -84,7 +115,7 @@ record ErasureTerm(
     if (!ledger.federatesWith(peer)) {
       return null;
     }
-    PeerChannel link = channels.to(peer);
+    PeerChannel link = leader.channels().to(peer);
     link.wantConnection();
     return link.isConnected() && link.level() > Levels.FIRST && link.hasLiveRoom(0) ? link : null;
   }
@@ -121,6 +152,6 @@ record ErasureTerm(
   }
 
   private void log(String conversation, ErasureStep.Builder step, @Nullable Runnable applied) {
-    rounds.add(Erasures.command(conversation, step), applied);
+    rounds().add(Erasures.command(conversation, step), applied);
   }
 }

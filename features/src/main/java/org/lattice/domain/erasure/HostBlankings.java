@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import org.lattice.document.ErasedMessages;
 import org.lattice.domain.ledger.BlankingPass;
+import org.lattice.domain.ledger.FileCensus;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Members;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
@@ -24,8 +26,6 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * for each member until the member has answered, and then drops its own.
  */
 final class HostBlankings {
-  private static final long FILES_MILLIS = 60_000;
-  private static final int LARGE_BYTES = 4 << 10;
 
   private final ErasureTerm term;
   private final Ledger ledger;
@@ -40,18 +40,20 @@ final class HostBlankings {
   /** Does what is due. */
   void look(String conversation, BlankingRow row) {
     blankings.look(conversation, row);
-    if (ledger.isRecovering() || (!row.getPlanned() && awaitsFiles(conversation, row))) {
+    if (ledger.isRecovering()) {
       return;
     }
     if (!row.getPlanned()) {
       read(
           conversation,
           row,
-          pass -> pass,
-          pass -> blankings.log(conversation, Blankings.step(row).setPlan(pass.blanking())));
+          (pass, _) -> blankings.log(conversation, Blankings.step(row).setPlan(pass.blanking())));
       return;
     }
     Supplier<BlankingNotice> signed = Suppliers.memoize(() -> signedPlan(conversation));
+    Supplier<ErasedMessages> erased =
+        Suppliers.memoize(() -> BlankingPass.erasedBy(term.erasures().plan(conversation)));
+    Members members = ledger.conversation(conversation).members();
     boolean awaitsSome = false;
 
     for (Map.Entry<String, ErasureState> member : row.getHeardMap().entrySet()) {
@@ -59,14 +61,15 @@ final class HostBlankings {
       if (state == ErasureState.PENDING || state == ErasureState.ERASING) {
         notify(member.getKey(), conversation, row, signed);
       }
-      awaitsSome |= term.awaits(member.getKey(), state, row.getWaitsSinceMs());
+      // One that left before the erased text was written has nothing to copy.
+      awaitsSome |=
+          state == ErasureState.PENDING
+              && row.getStage() == BlankingRow.Stage.HIDDEN
+              && erased.get().reach(members.readable(member.getKey(), row.getMark()))
+              && term.awaits(conversation, member.getKey(), state, row.getWaitsSinceMs());
     }
     if (!awaitsSome && blankings.mayDrop(conversation, row.getMark())) {
-      read(
-          conversation,
-          row,
-          pass -> pass.withFiles(ledger.conversation(conversation)),
-          pass -> drop(conversation, row.getMark(), pass));
+      read(conversation, row, (pass, census) -> drop(conversation, row.getMark(), pass, census));
     }
   }
 
@@ -87,30 +90,22 @@ final class HostBlankings {
     }
   }
 
-  /** Once it has the plan, an uploader's domain drops the only copy, which a hold may cover. */
-  private boolean awaitsFiles(String conversation, BlankingRow row) {
-    return (row.getMarkedMs() == 0
-            || ledger.keyClock().steadyMillis() < row.getMarkedMs() + FILES_MILLIS)
-        && !term.dueFiles(conversation, 1).isEmpty();
-  }
-
-  private void read(
-      String id, BlankingRow row, UnaryOperator<BlankingPass> kind, Consumer<BlankingPass> then) {
+  private void read(String id, BlankingRow row, BiConsumer<BlankingPass, FileCensus> then) {
     blankings.read(
         id,
         row.getMark(),
         0,
         document ->
             document.erased().mark() == row.getMark()
-                ? kind.apply(new BlankingPass(ledger.store(), id, document.erased(), row.getMark()))
+                ? new BlankingPass(ledger.store(), id, document.erased(), row.getMark())
                 : null,
         then);
   }
 
-  private void drop(String conversation, long mark, BlankingPass pass) {
+  private void drop(String conversation, long mark, BlankingPass pass, FileCensus census) {
     if (blankings.mayDrop(conversation, mark) && !ledger.isRecovering()) {
       BlankingJob job = BlankingJob.newBuilder().setBlanking(pass.blanking()).setEnd(mark).build();
-      blankings.drop(conversation, mark, job, pass);
+      blankings.drop(conversation, mark, job, pass, census);
     }
   }
 
@@ -128,15 +123,19 @@ final class HostBlankings {
       ErasureState heard = row.getHeardOrThrow(peer);
       BlankingNotice.Builder notice =
           heard == ErasureState.PENDING ? signed.get().toBuilder() : BlankingNotice.newBuilder();
+      if (heard == ErasureState.PENDING
+          && row.getStage() == BlankingRow.Stage.HIDDEN
+          && term.awaitsFiles(peer, conversation, row.getMark(), row.getWaitsSinceMs())) {
+        // Unsigned, the plan has a domain that has left hide the text, and has none drop it.
+        notice.clearStem().clearSigner();
+      }
       notice
           .setMark(row.getMark())
           .setHeard(heard)
           .setDropped(row.getStage() != BlankingRow.Stage.HIDDEN)
           .setReadable(ledger.conversation(conversation).members().readable(peer, row.getMark()));
       link.out().addHostWordsBuilder().setConversation(conversation).setBlanking(notice);
-      if (notice.getBlanking().getSerializedSize() > LARGE_BYTES) {
-        link.flush(); // Several could overfill a packet.
-      }
+      link.flushAfterLarge(notice.getBlanking().getSerializedSize());
     }
   }
 

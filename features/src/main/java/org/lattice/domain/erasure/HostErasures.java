@@ -181,7 +181,7 @@ final class HostErasures {
       if (state == ErasureState.PENDING || state == ErasureState.ERASING) {
         notify(peer, conversation, row, state);
       }
-      awaitsSome |= term.awaits(peer, state, row.getClosedMs());
+      awaitsSome |= term.awaits(conversation, peer, state, row.getClosedMs());
     }
     if (!awaitsSome) {
       dropUnlessHeld(conversation, row);
@@ -208,6 +208,9 @@ final class HostErasures {
                   .members()
                   .readable(peer, row.getErasure().getVersion()))
           .setDropped(row.getStage() == ErasureStage.DROPPED)
+          .setAwaitsFiles(
+              heard == ErasureState.PENDING
+                  && term.awaitsFiles(peer, conversation, Long.MAX_VALUE, row.getClosedMs()))
           .setHeard(heard);
     }
   }

@@ -9,6 +9,7 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.FileCensus;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -49,9 +50,12 @@ final class MemberBlankings {
   void look(String conversation, BlankingRow row) {
     blankings.look(conversation, row);
     ErasureState state = term.state(conversation, row);
+    if (state == ErasureState.PENDING) {
+      term.backlog().expects(conversation, "its host has yet to sign its blank history");
+    }
     boolean due = state == ErasureState.PENDING || state != heard(row);
     PeerChannel link = due ? term.open(Names.hostOf(conversation)) : null;
-    if (link != null && !lacksWhatItKeeps(conversation, state)) {
+    if (link != null && !lacksWhatItKeeps(conversation, row, state)) {
       receipt(link, conversation, row.getMark(), state);
     }
   }
@@ -106,10 +110,11 @@ final class MemberBlankings {
     }
     ErasureState state = term.state(id, row);
     if (state != ErasureState.PENDING) {
-      if (notice.getDropped() || !lacksWhatItKeeps(id, state)) {
+      if (notice.getDropped() || !lacksWhatItKeeps(id, row, state)) {
         answer(link, id, notice, state);
       }
-    } else if (notice.hasBlanking()
+    } else if (notice.hasStem()
+        && notice.hasBlanking()
         && copy.version() >= notice.getReadable()
         && !copy.isBorrowed()
         && blankings.mayDrop(id, row.getMark())
@@ -122,7 +127,7 @@ final class MemberBlankings {
           end,
           notice.getSerializedSize(),
           document -> passFor(document, notice, end),
-          pass -> drop(link, id, notice, end, pass));
+          (pass, census) -> drop(link, id, notice, pass, census));
     }
   }
 
@@ -148,18 +153,16 @@ final class MemberBlankings {
         end == notice.getMark()
             ? erased.equals(document.erased())
             : document.participantsAt(ledger.domain()) == 0;
-    return holds
-        ? new BlankingPass(ledger.store(), document.id(), erased, end)
-            .withFiles(ledger.conversation(document.id()))
-        : null;
+    return holds ? new BlankingPass(ledger.store(), document.id(), erased, end) : null;
   }
 
   private void drop(
-      PeerChannel link, String id, BlankingNotice notice, long end, BlankingPass pass) {
+      PeerChannel link, String id, BlankingNotice notice, BlankingPass pass, FileCensus census) {
     if (!blankings.mayDrop(id, notice.getMark())) {
       return;
     }
     if (!pass.matches(notice.getBlanking())) {
+      term.backlog().waits(id, "its host has signed another blank history than this copy gives");
       // What came blank may be of a later erasure, whose mark has yet to arrive.
       if (ledger.conversation(id).hostsWordThrough() == 0) {
         link.blame("signed another blank history of " + id + " than its erasure leaves");
@@ -173,16 +176,17 @@ final class MemberBlankings {
         BlankingJob.newBuilder()
             .setBlanking(notice.getBlanking())
             .setStem(stem)
-            .setEnd(end)
+            .setEnd(census.end())
             .build();
-    blankings.drop(id, notice.getMark(), job, pass);
+    blankings.drop(id, notice.getMark(), job, pass, census);
   }
 
   /** The host keeps the files until it has heard that this domain keeps all. */
-  private boolean lacksWhatItKeeps(String conversation, ErasureState state) {
+  private boolean lacksWhatItKeeps(String conversation, BlankingRow row, ErasureState state) {
     return state == ErasureState.KEPT
         && !ledger.conversation(conversation).locals().isEmpty()
-        && !term.dueFiles(conversation, 1).isEmpty();
+        && term.awaitsFiles(
+            Names.hostOf(conversation), conversation, row.getMark(), row.getMarkedMs());
   }
 
   private ErasureState heard(BlankingRow row) {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
@@ -57,6 +58,7 @@ final class MemberErasures {
         all.add(answers);
       }
       tell(link, question.getConversation()).setRequest(question.getRequest());
+      link.flushAfterLarge(question.getSerializedSize());
     } else if (term.erasures().isOutdated(host)) {
       answers.accept(ErasureReport.newBuilder().setRefusal(ErasureReport.Refusal.OUTDATED).build());
     }
@@ -94,13 +96,27 @@ final class MemberErasures {
   void look(String conversation, ErasureRow row) {
     ErasureState state = term.state(conversation, row);
     if (state == ErasureState.PENDING) {
-      term.drop(conversation);
-    } else if (state != heard(row) && !(state == ErasureState.KEPT && lacksFiles(conversation))) {
+      if (isAwaited(conversation, row)) {
+        term.backlog()
+            .waits(conversation, "its host is fetching files, and has seven days for that");
+      } else {
+        term.drop(conversation);
+      }
+    } else if (state != heard(row)
+        && !(state == ErasureState.KEPT && lacksFiles(conversation, row))) {
       PeerChannel link = term.open(Names.hostOf(conversation));
       if (link != null) {
         tell(link, conversation).getReceiptBuilder().setState(state).setErasure(row.getErasure());
       }
     }
+  }
+
+  /** Whether the host may still be fetching files, of which this domain has the only copy. */
+  private boolean isAwaited(String conversation, ErasureRow row) {
+    return row.getAwaited()
+        && heard(row) == ErasureState.PENDING
+        && term.waits(row.getClosedMs())
+        && ledger.federatesWith(Names.hostOf(conversation));
   }
 
   private void notice(PeerChannel link, String conversation, ErasureNotice notice) {
@@ -113,9 +129,9 @@ final class MemberErasures {
       if (notice.getHeard() != heard(row)) {
         term.heard(conversation, ledger.domain(), notice.getHeard());
       } else {
-        look(conversation, row);
+        look(conversation, row.toBuilder().setAwaited(notice.getAwaitsFiles()).build());
       }
-      if (notice.getDropped() && lacksFiles(conversation)) {
+      if (notice.getDropped() && !term.dueFiles(conversation, 1).isEmpty()) {
         term.rounds()
             .add(
                 Stored.write(
@@ -139,8 +155,11 @@ final class MemberErasures {
         tell(link, conversation).getReceiptBuilder().setState(ErasureState.ERASED);
       }
     } else if (notice.getDropped() || !mustCatchUp(copy, notice.getReadable())) {
+      boolean awaited = notice.getAwaitsFiles() && ledger.format() >= FileRows.UPLOADERS_FORMAT;
       term.close(
-          conversation, ErasureStep.Close.newBuilder().setErasure(notice.getErasure()), null);
+          conversation,
+          ErasureStep.Close.newBuilder().setErasure(notice.getErasure()).setAwaited(awaited),
+          null);
     }
   }
 
@@ -150,8 +169,9 @@ final class MemberErasures {
   }
 
   /** The host keeps the files until it has heard that this domain keeps all. */
-  private boolean lacksFiles(String conversation) {
-    return !term.dueFiles(conversation, 1).isEmpty();
+  private boolean lacksFiles(String conversation, ErasureRow row) {
+    return term.awaitsFiles(
+        Names.hostOf(conversation), conversation, Long.MAX_VALUE, row.getClosedMs());
   }
 
   private void report(PeerChannel link, String conversation, ErasureReport report) {

@@ -1,11 +1,12 @@
 package org.lattice.domain.erasure;
 
-import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.lattice.domain.ledger.BlankingSwap;
 import org.lattice.domain.ledger.Keys;
@@ -15,10 +16,12 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.RecordsProto.ScrubNumber;
 import org.lattice.domain.proto.RecordsProto.ScrubRow;
 import org.lattice.domain.schedule.BackgroundWork;
+import org.lattice.domain.schedule.Nanos;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
+import org.lattice.platform.StoreFiles;
 
 /**
  * Takes what has been dropped off one copy's disk, whenever the root begins a scrub: its rows, the
@@ -27,6 +30,12 @@ import org.lattice.platform.Store;
  */
 final class Scrubber {
   private static final long LOOK_NANOS = SECOND;
+  private static final long FIRST_RETRY_NANOS = 10 * SECOND;
+  private static final long LONGEST_RETRY_NANOS = 3600 * SECOND;
+
+  // Whatever a scrub takes beyond this and its store's size at this pace was a stall.
+  private static final long LEAST_NANOS = 2 * SECOND;
+  private static final long SLOWEST_BYTES_A_SECOND = 10 << 20;
 
   private final ErasureParts parts;
   private final Loop loop;
@@ -50,12 +59,19 @@ final class Scrubber {
   private long cleaningNanos;
   private String obstacle = "";
 
+  /** What went wrong in the last try at the store, if anything. */
+  private String fault = "";
+
+  private int faults;
+  private long retryNanos;
+
   Scrubber(ErasureParts parts) {
     this.parts = parts;
     this.loop = parts.loop();
     this.ledger = parts.ledger();
     this.background = new BackgroundWork(loop);
     this.look = new Alarm(loop, this::look);
+    this.retryNanos = loop.nanos();
   }
 
   /** The domain's scrubs may have changed. */
@@ -63,13 +79,12 @@ final class Scrubber {
     look.within(0);
   }
 
-  ScrubNumber progress() {
+  ScrubNumber.Builder progress() {
     String why = cleaning ? "it is rewriting its store and index" : obstacle;
     return ScrubNumber.newBuilder()
         .setNumber(done)
-        .setObstacle(why)
-        .setCleaningNanos(cleaningNanos)
-        .build();
+        .setObstacle(fault.isEmpty() ? why : fault + ", and will try again; see its log")
+        .setCleaningNanos(cleaningNanos);
   }
 
   /** How long the store and the index took last time. */
@@ -90,7 +105,10 @@ final class Scrubber {
       return;
     }
     look.after(LOOK_NANOS);
-    if (!cleaning && cleaned < scrubs.getBegun() && !ledger.isShedding()) {
+    if (!cleaning
+        && cleaned < scrubs.getBegun()
+        && !ledger.isShedding()
+        && loop.nanos() - retryNanos >= 0) {
       clean(scrubs);
     }
     if (finishing > done) {
@@ -102,56 +120,110 @@ final class Scrubber {
     long index = ledger.appliedIndex();
     long startNanos = loop.nanos();
     cleaning = true;
+    fault = "";
+    AtomicLong bytes = new AtomicLong();
     Runnable ended =
         () -> {
+          if (!fault.isEmpty()) {
+            giveUp();
+            return;
+          }
           cleaning = false;
+          faults = 0;
           cleaned = scrubs.getBegun();
           cleanedIndex = index;
-          cleaningNanos = loop.nanos() - startNanos;
+          long mostNanos = LEAST_NANOS + bytes.get() / SLOWEST_BYTES_A_SECOND * SECOND;
+          cleaningNanos = Math.min(loop.nanos() - startNanos, mostNanos);
           wake();
         };
     Purge purge = new Purge(ledger.store(), scrubs.getFinished());
-    blankAfter("", () -> purge(purge, () -> parts.scrubIndex().accept(ended)));
+    aside(
+        () -> bytes.set(files().room().storeBytes()),
+        () -> blankAfter("", () -> purge(purge, () -> parts.scrubIndex().accept(ended))),
+        this::purgeFailed);
   }
 
-  /** Makes the histories blank that have erased messages, in order of id. */
+  private void purgeFailed() {
+    fault = "it has failed to go through its store";
+    giveUp();
+  }
+
+  private void giveUp() {
+    cleaning = false;
+    retryNanos = loop.nanos() + Nanos.backoff(FIRST_RETRY_NANOS, faults++, LONGEST_RETRY_NANOS);
+  }
+
+  /**
+   * Makes the histories blank that have erased messages, in order of id. One that fails keeps the
+   * scrub from ending, but not the others' text from going.
+   */
   private void blankAfter(String conversation, Runnable then) {
     List<String> next = ledger.erasures().after(Keys.BLANKING_JOB, conversation, 1);
     if (next.isEmpty()) {
       then.run();
-    } else {
-      String id = next.getFirst();
-      read(
-          requireNonNull(BlankingSwap.of(ledger, id)),
-          whole -> blankAfter(whole ? id : conversation, then));
+      return;
     }
-  }
-
-  private void read(BlankingSwap swap, Consumer<Boolean> ended) {
-    AtomicBoolean more = new AtomicBoolean();
-    aside(
-        () -> more.set(swap.pass().step()),
+    String id = next.getFirst();
+    Runnable failed =
         () -> {
-          if (more.get()) {
-            read(swap, ended);
+          fault = "it has failed to rewrite " + id;
+          blankAfter(id, then);
+        };
+    onLoop(
+        () -> {
+          BlankingSwap swap = BlankingSwap.of(ledger, id);
+          if (swap == null) {
+            blankAfter(id, then);
           } else {
-            background.add(() -> swap(swap, ended));
+            new Rewriting(swap, whole -> blankAfter(whole ? id : conversation, then), failed)
+                .read();
           }
-        });
+          return false;
+        },
+        failed);
   }
 
-  /** {@code ended} is told false if the conversation must be begun again. */
-  private boolean swap(BlankingSwap swap, Consumer<Boolean> ended) {
-    if (!swap.isCurrent()) {
-      ended.accept(false);
-    } else if (swap.isHeldUp()) {
-      loop.schedule(LOOK_NANOS / 10, () -> background.add(() -> swap(swap, ended)));
-    } else if (swap.step()) {
-      return true;
-    } else {
-      ended.accept(true);
+  /** One history, which it reads aside and replaces on the loop, by turns. */
+  private final class Rewriting {
+    private final BlankingSwap swap;
+    private final Consumer<Boolean> ended;
+    private final Runnable failed;
+
+    /** {@code ended} is told false if the conversation must be begun again. */
+    Rewriting(BlankingSwap swap, Consumer<Boolean> ended, Runnable failed) {
+      this.swap = swap;
+      this.ended = ended;
+      this.failed = failed;
     }
-    return false;
+
+    void read() {
+      AtomicBoolean more = new AtomicBoolean();
+      aside(
+          () -> more.set(swap.read()),
+          () -> {
+            if (more.get()) {
+              read();
+            } else {
+              onLoop(this::replace, failed);
+            }
+          },
+          failed);
+    }
+
+    private boolean replace() {
+      if (!swap.isCurrent()) {
+        ended.accept(false);
+      } else if (swap.isHeldUp()) {
+        loop.schedule(LOOK_NANOS / 10, () -> onLoop(this::replace, failed));
+      } else if (swap.step()) {
+        return true;
+      } else if (swap.isDone()) {
+        ended.accept(true);
+      } else {
+        read();
+      }
+      return false;
+    }
   }
 
   private void purge(Purge purge, Runnable then) {
@@ -164,13 +236,15 @@ final class Scrubber {
     aside(
         () -> purge.step(deletions),
         () ->
-            background.add(
+            onLoop(
                 () -> {
                   purge.stripHashes(deletions);
                   ledger.store().write(deletions);
                   purge(purge, then);
                   return false;
-                }));
+                },
+                this::purgeFailed),
+        this::purgeFailed);
   }
 
   private void awaitStore(Runnable then) {
@@ -189,16 +263,39 @@ final class Scrubber {
       }
       return;
     }
-    List<String> old = new ArrayList<>();
+    AtomicReference<String> found = new AtomicReference<>("");
     aside(
-        () -> old.addAll(parts.environment().store().files().oldData()),
+        () -> found.set(oldFiles()),
         () -> {
-          obstacle = old.isEmpty() ? "" : "it has old data in " + String.join(", ", old);
-          done = old.isEmpty() ? number : done;
+          obstacle = found.get();
+          done = obstacle.isEmpty() ? number : done;
+        },
+        () -> obstacle = "it cannot list its files");
+  }
+
+  /** Blocks. */
+  private String oldFiles() {
+    List<String> old = files().oldData();
+    if (!old.isEmpty()) {
+      return "it has old data in " + String.join(", ", old);
+    }
+    return files().keepsReplacedFiles() ? "a backup is still reading its old tables" : "";
+  }
+
+  private StoreFiles files() {
+    return parts.environment().store().files();
+  }
+
+  private void onLoop(BooleanSupplier step, Runnable failed) {
+    background.add(
+        step,
+        () -> {
+          failed.run();
+          return false;
         });
   }
 
-  private void aside(Runnable job, Runnable then) {
+  private void aside(Runnable job, Runnable then, Runnable failed) {
     parts
         .aside()
         .submit(
@@ -209,6 +306,7 @@ final class Scrubber {
               if (!(failure instanceof StorageException)) {
                 loop.survive(failure);
               }
+              failed.run();
             });
   }
 }

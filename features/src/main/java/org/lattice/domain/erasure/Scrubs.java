@@ -1,20 +1,16 @@
 package org.lattice.domain.erasure;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.Method;
 import org.lattice.domain.call.NodeCalls;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -24,13 +20,10 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.RecordsProto.ScrubNumber;
 import org.lattice.domain.proto.RecordsProto.ScrubRow;
-import org.lattice.domain.proto.ShardProto.CopyReport;
-import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.shard.Neighbours;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Loop;
-import org.lattice.platform.Mesh;
 
 /**
  * The domain's scrubs. Each covers every copy of every shard, since a split leaves a conversation
@@ -40,10 +33,9 @@ import org.lattice.platform.Mesh;
 public final class Scrubs implements Ledger.Listener {
   private static final Method<ScrubNumber, Nothing> WANTED =
       new Method<>(Kind.SCRUB_WANTED, ScrubNumber.parser(), Nothing.parser());
-  private static final Method<Nothing, ScrubNumber> SCRUBBED =
-      new Method<>(Kind.SCRUBBED, Nothing.parser(), ScrubNumber.parser());
 
   private static final long LOOK_NANOS = 2 * SECOND;
+  private static final long GLANCE_NANOS = SECOND / 2;
   private static final long LEAST_GAP_NANOS = 60 * SECOND;
   private static final long LONGEST_GAP_NANOS = TimeUnit.DAYS.toNanos(1);
 
@@ -57,8 +49,10 @@ public final class Scrubs implements Ledger.Listener {
   private final Neighbours neighbours;
   private final Scrubber scrubber;
   private final Alarm look;
+  private @Nullable Backlog backlog;
   private boolean asking;
   private boolean polling;
+  private int format;
 
   /** When this copy last saw one begin. */
   private long begunNanos;
@@ -68,8 +62,18 @@ public final class Scrubs implements Ledger.Listener {
   /** The longest that a copy's store and index took, when this one last asked. */
   private long slowestNanos;
 
-  /** The last that every copy has done, and what the next waits for. */
-  public record Progress(long begun, long finished, List<String> obstacles) {}
+  /**
+   * How the domain's scrubs stand.
+   *
+   * @param finished the last that every copy has done
+   * @param obstacles all that keeps erased text on its disks, but for holds
+   * @param wanted whether one of those is that a further scrub has yet to begin
+   * @param kept in how many conversations holds keep what was erased
+   */
+  public record Progress(
+      long begun, long finished, List<String> obstacles, boolean wanted, long kept) {
+    public static final Progress NONE = new Progress(0, 0, List.of(), false, 0);
+  }
 
   Scrubs(ErasureParts parts) {
     this.parts = parts;
@@ -82,12 +86,19 @@ public final class Scrubs implements Ledger.Listener {
     this.begunNanos = loop.nanos() - LONGEST_GAP_NANOS;
     calls.serve(WANTED, (wanted, _) -> wanted(wanted.getNumber()));
     calls.serve(
-        SCRUBBED,
+        ScrubSurvey.SCRUBBED,
         (_, answers) -> {
           if (parts.environment().log().status().serving()) {
-            answers.accept(scrubber.progress());
+            ScrubNumber.Builder progress = scrubber.progress();
+            answers.accept(
+                (backlog == null ? progress : progress.setBacklog(backlog.describe())).build());
           }
         });
+  }
+
+  /** Null unless this copy leads. */
+  void setBacklog(@Nullable Backlog leaders) {
+    backlog = leaders;
   }
 
   /** This copy has begun to serve or to lead. */
@@ -110,76 +121,26 @@ public final class Scrubs implements Ledger.Listener {
       }
       wake();
     }
+    if (format != ledger.format()) {
+      format = ledger.format();
+      look.within(0);
+    }
   }
 
   /** At the root: begins one now. Completes with false if another did meanwhile. */
   public CompletableFuture<Boolean> begin() {
     ScrubRow now = ledger.erasures().scrubs();
-    return write(now, now.toBuilder().setBegun(now.getBegun() + 1));
+    return begin(now, now.getBegun() + 1);
   }
 
   /** At the root: asks every copy. */
   public CompletableFuture<Progress> progress() {
-    ScrubRow scrubs = ledger.erasures().scrubs();
-    if (scrubs.getFinished() == scrubs.getBegun()) {
-      return completedFuture(new Progress(scrubs.getBegun(), scrubs.getFinished(), List.of()));
-    }
-    ShardMap map = neighbours.map();
-    Map<String, CompletableFuture<ScrubNumber>> copies = new LinkedHashMap<>();
-    ScrubNumber silent = ScrubNumber.newBuilder().setObstacle("it does not answer").build();
-    for (ShardMap.Shard shard : map.shards()) {
-      for (int address : shard.addresses()) {
-        copies.put(
-            "node %d, shard %d".formatted(Mesh.nodeOf(address), shard.number()),
-            calls
-                .call(() -> address, SCRUBBED, Nothing.getDefaultInstance(), LOOK_NANOS)
-                .exceptionally(_ -> silent));
-      }
-    }
-    return CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> judge(scrubs, map, Maps.transformValues(copies, CompletableFuture::join)));
+    return new ScrubSurvey(ledger, neighbours).run(calls, LOOK_NANOS);
   }
 
-  private Progress judge(ScrubRow scrubs, ShardMap asked, Map<String, ScrubNumber> copies) {
-    List<String> obstacles = unseatedCopies(asked);
-    slowestNanos =
-        copies.values().stream().mapToLong(ScrubNumber::getCleaningNanos).max().orElse(0);
-    long least = obstacles.isEmpty() ? scrubs.getBegun() : 0;
-    for (Map.Entry<String, ScrubNumber> copy : copies.entrySet()) {
-      ScrubNumber told = copy.getValue();
-      least = Math.min(least, told.getNumber());
-      if (told.getNumber() < scrubs.getBegun()) {
-        obstacles.add(
-            copy.getKey()
-                + ": "
-                + (told.getObstacle().isEmpty() ? "it is at work" : told.getObstacle()));
-      }
-    }
-    return new Progress(scrubs.getBegun(), Math.max(least, scrubs.getFinished()), obstacles);
-  }
-
-  /**
-   * A guest runs no ledger, and a node that has lost a seat has its copy until it is told to erase
-   * it. What has been set aside is old data, which the node's scrubbers report.
-   */
-  private List<String> unseatedCopies(ShardMap asked) {
-    List<String> obstacles = new ArrayList<>();
-    ShardMap map = neighbours.map();
-    if (!map.stamp().equals(asked.stamp())
-        || map.pending() != null
-        || map.shards().stream().anyMatch(shard -> shard.move() != null)) {
-      obstacles.add("a shard: it is being split or moved");
-    }
-    for (var member : Iterables.filter(map.members(), _ -> map.hasGrown())) {
-      NodeReport report = neighbours.roll().report(member.getNode());
-      if (report == null) {
-        obstacles.add("node " + member.getNode() + ": it does not answer");
-      } else if (report.getCopiesList().stream()
-          .anyMatch(copy -> copy.getRole() != CopyReport.Role.SEAT && !copy.getSetAside())) {
-        obstacles.add("node " + member.getNode() + ": it has a copy without a seat");
-      }
-    }
-    return obstacles;
+  /** The same for one who cannot wait. A copy that is slow counts as silent. */
+  public CompletableFuture<Progress> glance() {
+    return new ScrubSurvey(ledger, neighbours).run(calls, GLANCE_NANOS);
   }
 
   private void look() {
@@ -197,11 +158,20 @@ public final class Scrubs implements Ledger.Listener {
           _ -> {});
     }
     boolean running = ledger.shard() == ShardMap.ROOT && scrubs.getFinished() < scrubs.getBegun();
+    boolean outdated =
+        ledger.shard() == ShardMap.ROOT
+            && scrubs.getBegun() > 0
+            && !scrubs.getRenewed()
+            && isUpgraded();
+    if (outdated) {
+      var _ = begin();
+    }
     if (running && !polling) {
       polling = true;
-      var _ = progress().thenAccept(this::polled);
+      ScrubSurvey survey = new ScrubSurvey(ledger, neighbours);
+      var _ = survey.run(calls, LOOK_NANOS).thenAccept(progress -> polled(survey, progress));
     }
-    if (running || isWanted()) {
+    if (running || outdated || isWanted()) {
       look.after(LOOK_NANOS);
     }
   }
@@ -216,7 +186,8 @@ public final class Scrubs implements Ledger.Listener {
             parts.leadership().leader() != null && number > ledger.erasures().scrubs().getBegun();
   }
 
-  private void polled(Progress progress) {
+  private void polled(ScrubSurvey survey, Progress progress) {
+    slowestNanos = survey.slowestNanos();
     polling = false;
     ScrubRow now = ledger.erasures().scrubs();
     if (progress.finished() > now.getFinished() && progress.finished() <= now.getBegun()) {
@@ -231,8 +202,16 @@ public final class Scrubs implements Ledger.Listener {
     if (number > now.getBegun()
         && loop.nanos() - begunNanos >= gap
         && parts.leadership().leader() != null) {
-      var _ = write(now, now.toBuilder().setBegun(number));
+      var _ = begin(now, number);
     }
+  }
+
+  private CompletableFuture<Boolean> begin(ScrubRow now, long number) {
+    return write(now, now.toBuilder().setBegun(number).setRenewed(isUpgraded()));
+  }
+
+  private boolean isUpgraded() {
+    return ledger.format() >= FileRows.UPLOADERS_FORMAT;
   }
 
   private CompletableFuture<Boolean> write(ScrubRow before, ScrubRow.Builder after) {

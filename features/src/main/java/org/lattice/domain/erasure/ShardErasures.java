@@ -220,8 +220,9 @@ public final class ShardErasures implements Feature {
     private final List<Ledger.Listener> listeners;
 
     Term(Leader leader) {
-      ErasureTerm shared =
-          new ErasureTerm(scope, ledger, leader.rounds(), leader.channels(), leader.time());
+      Backlog backlog = new Backlog(ledger);
+      scrubs.setBacklog(backlog);
+      ErasureTerm shared = new ErasureTerm(scope, ledger, leader, parts.awaited(), backlog);
       Blankings blankings = new Blankings(shared, parts.environment().aside());
       MessageRequests messages = new MessageRequests(shared);
       this.leader = leader;
@@ -232,6 +233,7 @@ public final class ShardErasures implements Feature {
       this.listeners =
           List.of(
               new DueErasures(shared, this::look),
+              new OldErasures(shared, parts.environment().aside()),
               new FoundBlankings(shared, messages),
               new Expiry(shared, parts.environment().aside()));
       listeners.forEach(ledger::listen);
@@ -264,6 +266,7 @@ public final class ShardErasures implements Feature {
 
     void close() {
       scope.close();
+      scrubs.setBacklog(null);
       listeners.forEach(ledger::forget);
     }
   }

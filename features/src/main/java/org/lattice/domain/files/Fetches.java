@@ -21,7 +21,6 @@ import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.domain.budget.Commons;
 import org.lattice.domain.ledger.ConversationCopy;
-import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Members;
@@ -70,6 +69,7 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
   private final Multiset<String> windows = HashMultiset.create();
 
   private final Sweep sweep;
+  private final Awaited awaited;
 
   /** The {@code loop} ends with the term. */
   Fetches(Loop loop, FileParts parts, FileStore files, Heirlooms heirlooms, PeerChannels peers) {
@@ -83,6 +83,21 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     this.guesses = new Allowance(GUESSES_A_SECOND, 4.0 * GUESSES_A_SECOND, loop.nanos());
     this.rests = new Rests(loop);
     this.sweep = new Sweep(loop, ledger, this);
+    this.awaited = new Awaited(ledger, this::isSource, (id, due) -> want(id, due.getName(), true));
+  }
+
+  Awaited awaited() {
+    return awaited;
+  }
+
+  /** Others than the author's domain can have a hosted file only from this one. */
+  private boolean isSource(String domain, FileId id, DueRow due) {
+    String author = due.getAuthor();
+    return (!Names.isHostedBy(id.conversation(), ledger.domain())
+            || !Names.isAddress(author)
+            || Names.isAt(author, ledger.domain())
+            || Names.isAt(author, domain))
+        && holders(id, due).contains(domain);
   }
 
   void start() {
@@ -166,6 +181,9 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     if (search == null) {
       return;
     }
+    if (!answer.getComing() && !Search.isOffer(answer) && holders(id, search.due).contains(peer)) {
+      awaited.denied(id, peer);
+    }
     Transfer transfer = transfers.get(search);
     if (transfer != null && transfer.isEndedBy(peer, answer)) {
       transfer.close();
@@ -246,7 +264,7 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
   }
 
   private @Nullable DueRow due(FileId id) {
-    DueRow row = FileRows.due(ledger.store(), id.conversation(), id.digest());
+    DueRow row = files.due(id);
     return row == null ? null : heirlooms.withOrigin(id, row);
   }
 
@@ -353,6 +371,11 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
             && Names.isAddress(author)
             && Names.isAt(author, ledger.domain());
     String payer = inherited || own ? author : domain;
+    // A file that only the text knows has no row, but then nothing has been erased either.
+    boolean whileDue =
+        search.due.getVersion() > 0
+            || files.due(search.id) != null
+            || ledger.cache().glance(search.id.conversation()).erasureMark() != 0;
     var terms =
         new Upload.Terms(
             search.id.conversation(),
@@ -360,7 +383,7 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
             search.due.getName(),
             size,
             search.id.digest(),
-            search.due.getVersion() > 0);
+            whileDue);
     return Upload.run(parts.loop(), files, terms, source);
   }
 
@@ -368,6 +391,9 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     String reason = String.valueOf(cause.getMessage());
     if (cause instanceof IllegalArgumentException && !domain.equals(ledger.domain())) {
       peers.to(domain).blame("sent a file that does not have its digest");
+    }
+    if (cause instanceof IllegalArgumentException || cause instanceof NoRoomException) {
+      awaited.denied(search.id, domain);
     }
     search.failed(
         cause instanceof NoRoomException

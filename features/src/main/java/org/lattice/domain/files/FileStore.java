@@ -25,6 +25,7 @@ import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -39,8 +40,7 @@ import org.lattice.platform.Worker;
 
 /** One copy's way to its shard's files, which are rows like any other. */
 final class FileStore {
-  /** Part of the stored format. */
-  static final int CHUNK_BYTES = 64 << 10;
+  static final int CHUNK_BYTES = FileRows.CHUNK_BYTES;
 
   /** In place of a payer, for a file that has been counted already. */
   static final String PAID = "";
@@ -81,6 +81,10 @@ final class FileStore {
 
   @Nullable FileRow find(FileId id) {
     return FileRows.find(store, id.conversation(), id.digest());
+  }
+
+  @Nullable DueRow due(FileId id) {
+    return FileRows.due(store, id.conversation(), id.digest());
   }
 
   /** From the offset to the end of its chunk. */

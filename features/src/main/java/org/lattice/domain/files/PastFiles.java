@@ -1,8 +1,10 @@
 package org.lattice.domain.files;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,12 +15,15 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Document;
+import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.NamingRow;
+import org.lattice.domain.proto.FilesProto.UploaderRow;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.rewind.Aside;
 import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.rewind.Rewinds;
@@ -96,15 +101,36 @@ public final class PastFiles {
         : completedFuture(true);
   }
 
-  /** Whoever has the bytes may share them again. */
+  /**
+   * Whoever has the bytes may share them again, and no erasure of another's message takes them
+   * meanwhile.
+   */
   CompletableFuture<?> noteUpload(String address, FileId id, String name) {
-    if (!limits(id.conversation(), address)) {
-      return completedFuture(true);
-    }
     long next = ledger.conversation(id.conversation()).version() + 1;
-    NamingRow row = NamingRow.newBuilder().setVersion(next).setName(name).build();
-    byte[] key = Keys.FILE_NAMING.of(id.conversation(), id.digest(), "");
-    return files.write(id.conversation(), List.of(Stored.put(key, row.toByteString())), List.of());
+    List<Row> rows = new ArrayList<>();
+    if (limits(id.conversation(), address)) {
+      NamingRow row = NamingRow.newBuilder().setVersion(next).setName(name).build();
+      byte[] key = Keys.FILE_NAMING.of(id.conversation(), id.digest(), "");
+      rows.add(Stored.put(key, row.toByteString()));
+    }
+    if (ledger.format() >= FileRows.UPLOADERS_FORMAT) {
+      var row = UploaderRow.newBuilder().setVersion(next).setName(name).build();
+      byte[] key = Keys.FILE_UPLOADER.of(id.conversation(), id.digest(), address);
+      rows.add(Stored.put(key, row.toByteString()));
+    }
+    Row file = files.asStored(Keys.FILE.of(id.conversation(), id.digest()));
+    if (!file.hasValue()) {
+      return failedFuture(new UnavailableException("the file was erased as it arrived"));
+    }
+    return rows.isEmpty()
+        ? completedFuture(true)
+        : files
+            .write(id.conversation(), rows, List.of(file))
+            .thenCompose(
+                noted ->
+                    noted
+                        ? completedFuture(true)
+                        : noteUpload(address, id, name).thenApply(_ -> true));
   }
 
   private CompletableFuture<Optional<String>> nameAt(long version, FileId id) {

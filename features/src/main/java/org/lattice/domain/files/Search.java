@@ -87,6 +87,10 @@ final class Search {
     return Fetching.newBuilder().setComing(reason).build();
   }
 
+  static boolean isOffer(FileAnswer answer) {
+    return answer.hasSize() && answer.getSize() >= 0 && answer.getSize() <= Attachment.MOST_BYTES;
+  }
+
   Fetching state() {
     return state;
   }
@@ -125,7 +129,7 @@ final class Search {
         || !owner.holders(id, due).contains(domain)) {
       return;
     }
-    if (answer.hasSize() && answer.getSize() >= 0 && answer.getSize() <= Attachment.MOST_BYTES) {
+    if (isOffer(answer)) {
       again.cancel();
       tries = Math.max(1, tries);
       offer = new Offer(domain, answer.getSize());

@@ -1,5 +1,6 @@
 package org.lattice.domain.files;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.lattice.domain.schedule.Nanos.MILLI;
 import static org.lattice.domain.schedule.Nanos.SECOND;
@@ -124,6 +125,11 @@ public final class ShardFiles implements Feature {
   /** What a successor of this domain's continues, and whether it has that one's files yet. */
   public CompletableFuture<Inheritance> inheritance(String successor, String reader) {
     return heirlooms.inheritance(successor, reader);
+  }
+
+  /** Only while this copy leads. */
+  public Awaited awaited() {
+    return requireNonNull(term).fetches.awaited();
   }
 
   public PastFiles past() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
@@ -88,7 +89,7 @@ final class Stocktaking {
     version = segment.end();
     List<CompletableFuture<?>> writes = new ArrayList<>();
     if (segment.outline().mentions()) {
-      FileRows.unnoted(ledger.store(), segment)
+      FileRows.unnoted(ledger.store(), segment, BlankingPass.dropped(ledger.store(), reading))
           .forEach((digest, due) -> writes.add(makeDue(digest, due)));
     }
     if (!writes.isEmpty()) {

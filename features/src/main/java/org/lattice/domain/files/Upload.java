@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Loop;
@@ -152,7 +153,7 @@ public final class Upload {
     }
     requireStored(progress(written));
     byte[] key = Keys.FILE.of(terms.conversation(), digest);
-    var file = FileRow.newBuilder().setUpload(number).setSize(kept.size()).setName(terms.name());
+    var file = FileRow.newBuilder().setUpload(number).setSize(kept.size()).setName(name(digest));
     List<Row> rows = chunks(unwritten.size());
     rows.add(Stored.put(key, file.build().toByteString()));
     rows.add(Stored.put(endedKey(), ByteString.EMPTY));
@@ -161,6 +162,12 @@ public final class Upload {
     List<Row> expected = whileWanted(progress(written), Stored.delete(key));
     Charge charge = new Charge(loop, files, terms.conversation(), terms.payer(), kept.size());
     then(charge.write(rows, expected), _ -> finish(digest));
+  }
+
+  /** An erasure may have taken the name under which a file became due. */
+  private String name(String digest) {
+    DueRow due = terms.due() ? files.due(new FileId(terms.conversation(), digest)) : null;
+    return due == null ? terms.name() : due.getName();
   }
 
   /** What a write expects. */

@@ -71,6 +71,7 @@ public final class Leader implements Ledger.Listener {
   private final Outside outside;
   private final Arrivals arrivals;
   private final AccountCheck accountCheck;
+  private final RowGate rowGate;
   private final Lease lease;
   private final Timekeeper time;
 
@@ -107,6 +108,7 @@ public final class Leader implements Ledger.Listener {
     this.term = new LeaderTerm(scope, ledger, rounds);
     this.rootConflicts = new RootConflicts(term, signerGate, background);
     this.accountCheck = new AccountCheck(ledger.store(), rounds);
+    this.rowGate = new RowGate(rounds);
     this.lease = new Lease(scope, environment.log());
     // An operator's override may lose history as a restore does, and followers must hear of it.
     long setup = epoch(rounds);
@@ -134,6 +136,10 @@ public final class Leader implements Ledger.Listener {
 
   public Rounds rounds() {
     return term.rounds();
+  }
+
+  public RowGate rowGate() {
+    return rowGate;
   }
 
   public Timekeeper time() {
@@ -237,8 +243,15 @@ public final class Leader implements Ledger.Listener {
                   command.toBuilder()
                       .setSplit(command.getSplit().toBuilder().setEpoch(epoch))
                       .build());
-      case ROWS -> accountCheck.write(command);
+      case ROWS -> rowGate.pass(command.getConversation(), () -> write(command));
       default -> term.rounds().add(command);
+    }
+  }
+
+  /** Its token may have ended while it waited. */
+  private void write(Command command) {
+    if (takes(command)) {
+      accountCheck.write(command);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -7,13 +9,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import org.lattice.document.Attachment;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
 import org.lattice.document.Entry;
 import org.lattice.document.ErasedMessages;
-import org.lattice.document.Op;
+import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
@@ -27,7 +27,6 @@ import org.lattice.protocol.proto.ErasureProto.Blanking;
  */
 public final class BlankingPass {
   private static final int BYTES_PER_STEP = 1 << 20;
-  private static final int MOST_BYTES = 64 << 20;
 
   private final Store store;
   private final String id;
@@ -35,20 +34,20 @@ public final class BlankingPass {
   private final long end;
   private final Deque<Map.Entry<Long, Long>> spans;
   private final List<ByteString> leaves = new ArrayList<>();
-  private final Set<String> files = new TreeSet<>();
   private final List<Version> open = new ArrayList<>();
-  final List<Stretch> stretches = new ArrayList<>();
 
-  private long filesThrough;
-  private long filesRead;
+  /** Null unless the segments are wanted. */
+  private @Nullable Deque<Stretch> stretches;
+
   private long reached = -1;
   private ByteString hash = ByteString.EMPTY;
   private ByteString openedAt = ByteString.EMPTY;
   private long openBytes;
-  private long bytes;
+  private boolean openDiffers;
+  private long keptBytes;
   private boolean failed;
 
-  /** One span's segments, without heads. Their leaves follow that of the version before them. */
+  /** Some segments of one span, without heads. Their leaves follow that of the version before. */
   static final class Stretch {
     final int firstLeaf;
     final List<Segment> segments = new ArrayList<>();
@@ -77,35 +76,58 @@ public final class BlankingPass {
         ImmutableSortedMap.copyOf(blanking.getMessagesMap()));
   }
 
-  /** Has it find the {@link #files} too, by all of the history that the store has now. */
-  public BlankingPass withFiles(ConversationCopy copy) {
-    filesThrough = copy.storedVersion();
+  /** What the conversation's last drop has erased, until a scrub has made that blank. */
+  public static ErasedMessages dropped(Store store, String conversation) {
+    byte[] row = store.get(Keys.BLANKING_JOB.of(conversation));
+    return row == null
+        ? ErasedMessages.NONE
+        : erasedBy(Stored.parse(BlankingJob.parser(), row).getBlanking());
+  }
+
+  public ErasedMessages erased() {
+    return erased;
+  }
+
+  /** Has it keep the segments, until they are {@linkplain #nextStretch taken}. */
+  BlankingPass keeping() {
+    stretches = new ArrayDeque<>();
     return this;
   }
 
-  public long filesThrough() {
-    return filesThrough;
+  long keptBytes() {
+    return keptBytes;
+  }
+
+  /** Null if it has kept no more. */
+  @Nullable Stretch nextStretch() {
+    Stretch next = requireNonNull(stretches).poll();
+    keptBytes = next == null ? 0 : keptBytes;
+    return next;
+  }
+
+  /** Whether its leaves so far are the first that a host has signed. */
+  boolean begins(Blanking signed) {
+    return !failed
+        && leaves.size() <= signed.getLeavesCount()
+        && leaves.equals(signed.getLeavesList().subList(0, leaves.size()));
   }
 
   /** Blocks. Returns whether more remains. */
   public boolean step() {
     for (long work = 0; work < BYTES_PER_STEP; ) {
-      boolean seeksFiles = spans.isEmpty();
-      if (failed || (seeksFiles && (files.isEmpty() || filesRead >= filesThrough))) {
+      if (failed || spans.isEmpty()) {
         return false;
       }
-      if (!seeksFiles && reached < spans.getFirst().getKey()) {
+      if (reached < spans.getFirst().getKey()) {
         reached = spans.getFirst().getKey();
         hash = ByteString.EMPTY;
       }
-      List<StoredBlocks.Block> row = StoredBlocks.read(store, id, seeksFiles ? filesRead : reached);
-      failed = row.isEmpty() || bytes > MOST_BYTES;
+      List<StoredBlocks.Block> row = StoredBlocks.read(store, id, reached);
+      failed = row.isEmpty();
       for (StoredBlocks.Block stored : row) {
         Segment block = stored.decode();
         work += block.entryBytes();
-        if (seeksFiles) {
-          spareFiles(block);
-        } else if (block.after() > reached) {
+        if (block.after() > reached) {
           failed = true;
         } else if (!take(block)) {
           break;
@@ -115,7 +137,7 @@ public final class BlankingPass {
     return true;
   }
 
-  /** Whether the history was cut meanwhile, or its spans are too large to hold. */
+  /** Whether the history was cut meanwhile. */
   public boolean hasFailed() {
     return failed;
   }
@@ -130,16 +152,7 @@ public final class BlankingPass {
 
   /** Whether it has made the segments that a host has signed, as far as it could read. */
   public boolean matches(Blanking signed) {
-    return !failed
-        && (end < erased.mark()
-            ? leaves.size() <= signed.getLeavesCount()
-            : leaves.size() == signed.getLeavesCount())
-        && leaves.equals(signed.getLeavesList().subList(0, leaves.size()));
-  }
-
-  /** The digests of the files that nothing but erased text names. */
-  public Set<String> files() {
-    return files;
+    return begins(signed) && (end < erased.mark() || leaves.size() == signed.getLeavesCount());
   }
 
   /** The stand-in for the last version that it was to read, if that is in a span. Or nothing. */
@@ -151,7 +164,6 @@ public final class BlankingPass {
   private boolean take(Segment block) {
     if (hash.isEmpty()) {
       hash = block.hashAt(reached);
-      stretches.add(new Stretch(leaves.size()));
       leaves.add(Leaves.head(id, reached, hash));
     }
     long last = Math.min(spans.getFirst().getValue(), end);
@@ -166,39 +178,31 @@ public final class BlankingPass {
   }
 
   private void add(Version version, long last) {
-    erasedFiles(version, true).forEach(files::add);
     Entry entry = Blanks.of(version.entry(), message -> erased.covers(version.number(), message));
     openedAt = open.isEmpty() ? hash : openedAt;
     hash = entry.hashAfter(hash);
     reached = version.number();
     open.add(new Version(reached, entry, hash, null));
     openBytes += entry.bytes().size();
-    Stretch stretch = stretches.getLast();
-    stretch.differs |= !hash.equals(version.hash());
+    openDiffers |= !hash.equals(version.hash());
     if (reached == last || version.endsSegment() || Segment.isFull(open.size(), openBytes)) {
       Segment segment = new Segment(id, openedAt, List.copyOf(open), null).encodedOnly();
-      stretch.segments.add(segment);
+      if (stretches != null) {
+        keep(segment, stretches);
+      }
       leaves.add(Leaves.head(segment));
-      bytes += segment.bytes().size();
       open.clear();
       openBytes = 0;
+      openDiffers = false;
     }
   }
 
-  /** Or anyone could destroy a file, by naming it in a message of their own. */
-  private void spareFiles(Segment block) {
-    block.versions().forEach(version -> erasedFiles(version, false).forEach(files::remove));
-    filesRead = block.end();
-  }
-
-  private List<String> erasedFiles(Version version, boolean areErased) {
-    List<Op> edits =
-        version.entry().delta().ops().stream()
-            .filter(
-                op ->
-                    op instanceof Op.Edit edit
-                        && erased.covers(version.number(), edit.message()) == areErased)
-            .toList();
-    return Attachment.namedBy(edits).map(Attachment::digest).toList();
+  private void keep(Segment segment, Deque<Stretch> kept) {
+    if (kept.isEmpty() || kept.getLast().segments.getLast().end() != segment.after()) {
+      kept.add(new Stretch(leaves.size() - 1));
+    }
+    kept.getLast().segments.add(segment);
+    kept.getLast().differs |= openDiffers;
+    keptBytes += segment.bytes().size();
   }
 }

@@ -25,13 +25,18 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * itself, as it packs, so no decision on a log entry may depend on whether it has.
  */
 public final class BlankingSwap {
+  /** A longer span is replaced in parts. Meanwhile it has a blank start, and a true rest. */
+  private static final int BYTES_AT_ONCE = 16 << 20;
+
   private final Ledger ledger;
   private final String id;
   private final BlankingJob job;
   private final ErasedMessages erased;
   private final BlankingPass pass;
   private List<Proof> heads = List.of();
-  private int next;
+  private boolean unread = true;
+  private boolean checked;
+  private boolean done;
 
   /** Null if the conversation has no job, or has left this shard. */
   public static @Nullable BlankingSwap of(Ledger ledger, String conversation) {
@@ -49,12 +54,19 @@ public final class BlankingSwap {
     this.id = id;
     this.job = job;
     this.erased = BlankingPass.erasedBy(job.getBlanking());
-    this.pass = new BlankingPass(ledger.store(), id, erased, job.getEnd());
+    this.pass = new BlankingPass(ledger.store(), id, erased, job.getEnd()).keeping();
   }
 
-  /** It must have ended before the first {@link #step}. */
-  public BlankingPass pass() {
-    return pass;
+  /** Blocks. Returns whether it should read on before the next {@link #step}. */
+  public boolean read() {
+    unread = pass.step();
+    checked = false;
+    return unread && pass.keptBytes() < BYTES_AT_ONCE;
+  }
+
+  /** Otherwise it must {@link #read} once the steps have run out. */
+  public boolean isDone() {
+    return done;
   }
 
   /** False once its job has been replaced, or its history cut or dropped. */
@@ -68,27 +80,32 @@ public final class BlankingSwap {
     return copy.saving || (needsDocument(copy) && !ledger.cache().hasRoomFor(copy));
   }
 
-  /** Replaces the next span that needs it. Returns whether more may remain. */
+  /** Replaces the next of what has been read. Returns whether more may remain. */
   public boolean step() {
     ConversationCopy copy = ledger.conversation(id);
+    if (!checked) {
+      boolean fits = unread ? pass.begins(job.getBlanking()) : pass.matches(job.getBlanking());
+      checkState(fits, "%s is not as when it was dropped", id);
+      checked = true;
+    }
     if (heads.isEmpty()) {
-      checkState(pass.matches(job.getBlanking()), "%s is not as when it was dropped", id);
       List<ByteString> leaves = job.getBlanking().getLeavesList();
       heads =
           copy.hosted()
               ? ledger.histories().signHeads(leaves)
               : new MerkleTree(leaves).proofs(job.getStem());
     }
-    while (next < pass.stretches.size() && !pass.stretches.get(next).differs) {
-      next++;
+    for (BlankingPass.Stretch next = pass.nextStretch(); next != null; next = pass.nextStretch()) {
+      if (next.differs) {
+        replace(copy, next);
+        return true;
+      }
     }
-    if (next < pass.stretches.size()) {
-      replace(copy, pass.stretches.get(next++));
-    } else {
+    if (!unread) {
       dropDerived(copy);
-      return false;
+      done = true;
     }
-    return true;
+    return false;
   }
 
   private void replace(ConversationCopy copy, BlankingPass.Stretch stretch) {

@@ -106,6 +106,7 @@ final class Erasing {
             .setErasure(close.getErasure())
             .setStage(ErasureStage.CLOSED)
             .setClosedMs(close.getSteadyMs())
+            .setAwaited(close.getAwaited())
             .addAllOwners(close.getOwnersList());
     if (copy.hosted()) {
       row.getErasureBuilder().setVersion(copy.version);

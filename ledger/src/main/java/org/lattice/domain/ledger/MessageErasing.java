@@ -10,6 +10,7 @@ import org.lattice.domain.proto.FilesProto.NamingRow;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
+import org.lattice.domain.proto.RecordsProto.ErasedFiles;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 
@@ -42,7 +43,8 @@ final class MessageErasing {
         BlankingRow.newBuilder()
             .setMark(mark)
             .setWaitsSinceMs(before.getWaitsSinceMs())
-            .setScrub(before.getScrub());
+            .setScrub(before.getScrub())
+            .setFilesSettled(before.getFilesSettled());
     if (copy.hosted()) {
       addMembers(row);
     } else {
@@ -108,6 +110,7 @@ final class MessageErasing {
       }
       case HEARD -> row.putHeard(step.getHeard().getDomain(), step.getHeard().getState());
       case DROP -> drop(step.getDrop(), row, rows);
+      case FILES -> dropFiles(step.getFiles(), row, rows);
       case SCRUBBED -> scrubbed(step.getScrubbed(), row, rows);
       case OPEN, KIND_NOT_SET -> {}
     }
@@ -148,7 +151,21 @@ final class MessageErasing {
     rows.put(key, job.build().toByteArray()).put(Keys.SCRUB_WANTED.of(), Longs.toByteArray(scrub));
   }
 
-  /** One that has been attached or uploaded again stays. */
+  /** After a drop, only for what that left behind. */
+  private void dropFiles(ErasedFiles files, BlankingRow.Builder row, Store.Batch rows) {
+    if (files.getHoldsPlaced() != LegalHolds.placed(store) || files.getVersion() > copy.version) {
+      return;
+    }
+    new FileErasing(store, copy, files, rows).apply();
+    row.setFilesSettled(Math.max(row.getFilesSettled(), files.getSettled()));
+    if (row.getStage() != BlankingRow.Stage.HIDDEN && rows.size() > 0) {
+      long scrub = ledger.erasures().scrubs().getBegun() + 1;
+      rows.put(Keys.SCRUB_WANTED.of(), Longs.toByteArray(scrub));
+      row.setScrub(row.getScrub() == 0 ? 0 : scrub);
+    }
+  }
+
+  /** Before format 7. One that has been attached or uploaded again stays. */
   private void dropFile(
       String digest, BlankingStep.Drop drop, BlankingJob.Builder job, Store.Batch rows) {
     for (NamingRow naming : FileRows.namings(store, copy.id(), digest)) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.ErasedMessages;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.platform.Store;
 
 /**
@@ -27,6 +28,10 @@ import org.lattice.platform.Store;
 public final class Purge {
   private static final int BYTES_PER_STEP = 1 << 20;
   private static final int BYTES_PER_ROW = 2 << 10;
+
+  /** What release 0.6.0 could bring back of a scrubbed conversation, from a chain of backups. */
+  private static final List<Keys> FROM_BACKUPS =
+      List.of(Keys.BLOCK, Keys.DOCUMENT, Keys.CHECKPOINT);
 
   private final Store store;
   private final long scrubbed;
@@ -43,7 +48,7 @@ public final class Purge {
 
   private record Range(ByteString from, ByteString to) {}
 
-  /** Leaves out the conversations that were dropped before a scrub which has finished. */
+  /** It only glances at conversations that were dropped before a scrub which has finished. */
   public Purge(Store store, long finishedScrub) {
     this.store = store;
     this.scrubbed = finishedScrub;
@@ -108,6 +113,8 @@ public final class Purge {
       if (row.getScrub() > scrubbed) {
         dropped.add(first);
         tables(Owner.CONVERSATION).forEach(table -> ranges.add(whole(table.of(first))));
+      } else if (row.getStage() == ErasureStage.DROPPED) {
+        FROM_BACKUPS.forEach(table -> ranges.add(whole(table.of(first))));
       }
     } else if (Keys.ownerOf(key[0]) == Owner.CONVERSATION || dropped.contains(secondName(key))) {
       deletions.delete(key);

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.domain.Shards;
+import org.lattice.domain.erasure.Scrubs;
 import org.lattice.domain.lead.PeerStatus;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.monitor.MetricsPage;
@@ -51,13 +52,14 @@ final class Metrics implements Router.Handler {
   @Override
   public CompletableFuture<Response> handle(Request request) {
     request.allowQuery(List.of());
+    CompletableFuture<Scrubs.Progress> scrubs = node.domain().operator().scrubs();
     return problems
         .status()
         .thenCompose(
             status ->
                 new ShardLoops(node.shards())
                     .each(this::workOf, (shard, _) -> Work.none(shard))
-                    .thenCompose(work -> respond(status, work)));
+                    .thenCompose(work -> scrubs.thenCompose(now -> respond(status, work, now))));
   }
 
   /** Shards that share a thread are counted with the first of them. */
@@ -70,7 +72,8 @@ final class Metrics implements Router.Handler {
             copy.shard(), loop.busyNanos(), new Meters(loop::nanos).add(loop.meters(), _ -> true));
   }
 
-  private CompletableFuture<Response> respond(NodeStatus status, List<Work> work) {
+  private CompletableFuture<Response> respond(
+      NodeStatus status, List<Work> work, Scrubs.Progress scrubs) {
     MetricsPage page = new MetricsPage();
     addDomain(page, status);
     page.add(
@@ -79,8 +82,12 @@ final class Metrics implements Router.Handler {
         node.domain().operator().lastBackupMillis() / 1000);
     page.add(
         "lattice_unfinished_scrubs",
-        "Scrubs of erased conversations that some node has yet to do.",
-        node.domain().operator().unfinishedScrubs());
+        "How many obstacles keep erased text on disk, as `lattice scrub --status` lists them.",
+        scrubs.obstacles().size());
+    page.add(
+        "lattice_resting_scrubs",
+        "1 if one of those is only the rest before the next scrub.",
+        scrubs.wanted() ? 1 : 0);
     addShards(page, status.shards(), work);
     node.placement().addTo(page, node.config().index());
     addLoop(page, node.loop());
