@@ -16,8 +16,11 @@ public final class Blanks {
   /** No real hash begins with so many zeros, and the rest still chains the blank entries. */
   private static final int ZEROS = 12;
 
-  /** A stand-in for any hash, and the base hash of every blank delta. */
+  /** The base hash of every blank delta, which a host therefore refuses in a new one. */
   public static final ByteString NO_HASH = ByteString.copyFrom(new byte[Sha256.BYTES]);
+
+  /** A stand-in for any hash, on which a new delta may be based. */
+  public static final ByteString UNKNOWN = standIn(ByteString.fromHex("01".repeat(Sha256.BYTES)));
 
   private static final String CHECKED = "checked";
   private static final String REPLY = "reply";

@@ -379,6 +379,11 @@ public final class Conversation extends Document implements Roster {
     return writers.get(writer).version;
   }
 
+  /** The base of the writer's last delta, or 0. */
+  public long lastBase(WriterId writer) {
+    return writers.get(writer).base;
+  }
+
   @Override
   public List<Integer> lastVersionsOf(String author, int most) {
     return writers.lastVersionsOf(author, most);

@@ -28,6 +28,11 @@ public record EventId(long version, long witness, String hash) {
     return new EventId(version, witness, HexFormat.of().formatHex(start));
   }
 
+  /** Whether its witness may have this hash. All stand-ins begin alike. */
+  boolean names(ByteString whole) {
+    return equals(of(version, witness, whole));
+  }
+
   public static EventId parse(String text) {
     Matcher parts = FORM.matcher(text);
     checkArgument(parts.matches(), "Last-Event-ID must be a version, or the id of an event.");

@@ -5,11 +5,13 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.gateway.ClientInput;
 import org.lattice.domain.gateway.ClientLink;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.ErasedHashes;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
@@ -142,7 +144,7 @@ public final class EventSubscription {
     Reads.checkShown(services.ledger(), follower.address(), version, document);
     return Open.newBuilder()
         .setVersion(version)
-        .setHash(HeldVersions.hashAt(services.ledger(), document.id(), version));
+        .setHash(HeldVersions.baseHash(services.ledger(), document, version));
   }
 
   /** It has no hash to resume from, and is never sent. */
@@ -155,9 +157,7 @@ public final class EventSubscription {
     if (last.hash().isEmpty()) {
       return last.version() >= ledger.cache().restores().firstAmbiguous(copy);
     }
-    return !document.erased().covers(last.witness())
-        && !last.equals(
-            EventId.of(
-                last.version(), last.witness(), ledger.histories().hashAt(copy, last.witness())));
+    return !last.names(Blanks.UNKNOWN)
+        && !ErasedHashes.isOurs(ledger, document, last.witness(), last::names);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.lattice.document.Attributes;
+import org.lattice.document.Blanks;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
 import org.lattice.document.Step;
@@ -39,7 +40,8 @@ final class Replacements {
   static boolean areAlike(Delta one, Delta other) {
     return mayBeOne(one)
         && mayBeOne(other)
-        && one.baseHash().equals(other.baseHash())
+        && one.baseVersion() == other.baseVersion()
+        && Blanks.agree(one.baseHash(), other.baseHash())
         && effect(one).equals(effect(other));
   }
 

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
@@ -69,6 +70,9 @@ public final class Successor {
   private final Aside aside;
   private final Write creator;
   private final String id;
+
+  /** The {@link #ORIGIN} that the first try wrote, once a repeat has read it. */
+  private String firstSource = "";
 
   /**
    * What is left out is as in the origin.
@@ -281,6 +285,7 @@ public final class Successor {
         source = set.value();
       }
     }
+    firstSource = source;
     long version =
         source.isEmpty() ? 0 : Long.parseLong(Splitter.on('#').splitToList(source).get(1));
     boolean crowd = InheritedCrowd.isMarkedIn(creation);
@@ -470,8 +475,7 @@ public final class Successor {
     if (document.level() > Levels.FIRST) {
       attributes.remove(Levels.RULES);
     }
-    String hash = HexFormat.of().formatHex(origin.hash().toByteArray());
-    attributes.put(ORIGIN, origin.id() + "#" + origin.version() + "#" + hash);
+    attributes.put(ORIGIN, source(origin));
     if (wish.title() != null) {
       attributes.put("title", wish.title());
     }
@@ -514,6 +518,14 @@ public final class Successor {
       all.add(instalment(all.size()).setContent(encode(batch)).setOfCrowd(true));
     }
     return new Plan(all, files, bulk);
+  }
+
+  /** A scrub may have replaced the copied version's hash since the first try. */
+  private String source(FrozenConversation origin) {
+    String place = origin.id() + "#" + origin.version() + "#";
+    return Blanks.isStandIn(origin.hash()) && firstSource.startsWith(place)
+        ? firstSource
+        : place + HexFormat.of().formatHex(origin.hash().toByteArray());
   }
 
   private boolean hasContributors(FrozenConversation origin) {

@@ -36,7 +36,6 @@ import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.proto.LedgerProto.Denial;
-import org.lattice.domain.rewind.HeldVersions;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 import org.lattice.platform.Loop;
@@ -447,7 +446,7 @@ public final class Write {
     if (!admitted) {
       return repeatFromOutside(services, document, change);
     }
-    Outcome lost = onLostBase(services, document, change);
+    Outcome lost = new FirstTry(services.ledger(), document, writer).onLostBase(change.base());
     return lost != null
         ? completedFuture(lost)
         : submit(services, document, change, repeated(services, document, change));
@@ -467,33 +466,6 @@ public final class Write {
             "hiding a history needs this domain's upgrade to be finished");
       }
     }
-  }
-
-  /**
-   * What became of the key's first request, if a cut took the version that it was based on. Its
-   * delta cannot be made again, so any request that may have had that base passes for it.
-   */
-  private @Nullable Outcome onLostBase(Services services, Conversation document, Change change) {
-    Ledger ledger = services.ledger();
-    ConversationCopy copy = ledger.conversation(document.id());
-    long base = change.base();
-    if (isSaved(document)
-        || copy.retreatIndex() == 0
-        || base < ledger.cache().restores().firstAmbiguous(copy)) {
-      return null;
-    }
-    Delta held = copy.outbox().find(writer, 1);
-    if (held != null) {
-      boolean lost =
-          held.baseVersion() == base
-              && (base > copy.version()
-                  || !ledger.histories().hashAt(copy, base).equals(held.baseHash()));
-      return lost ? new Outcome.Held() : null;
-    }
-    var refusal = ledger.refusals().of(copy, writer);
-    return refusal != null && refusal.getCode().equals(Refusal.BAD_BASE)
-        ? new Outcome.Refused(refusal.getCode(), refusal.getReason())
-        : null;
   }
 
   /** The key's first request made a delta, so one that makes none is another request. */
@@ -611,7 +583,7 @@ public final class Write {
     } catch (Refusal refusal) {
       throw new DeniedException(refusal.code(), refusal.getMessage());
     }
-    ByteString baseHash = HeldVersions.hashAt(services.ledger(), document.id(), change.base());
+    ByteString baseHash = new FirstTry(services.ledger(), document, writer).baseHash(change.base());
     Delta plain = Delta.of(writer, 1, change.base(), baseHash, ByteString.EMPTY, ops);
     List<Op> marked = RoleMarks.on(anchored, caller.address());
     if (marked.equals(ops)) {

@@ -25,6 +25,7 @@ import org.lattice.domain.current.Waits;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.DomainLevels;
+import org.lattice.domain.ledger.ErasedHashes;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.session.Viewer.State;
 import org.lattice.protocol.Segment;
@@ -281,8 +282,9 @@ final class Admission {
       viewer.close(Closed.Cause.REMOVED);
       return;
     }
-    if (!document.erased().covers(version)
-        && !Blanks.agree(parts.ledger().histories().hashAt(copy, version), viewer.open.getHash())) {
+    ByteString hash = viewer.open.getHash();
+    if (!Blanks.isStandIn(hash)
+        && !ErasedHashes.isOurs(parts.ledger(), document, version, hash::equals)) {
       viewer.close(Closed.Cause.DIVERGED);
       return;
     }
@@ -395,7 +397,7 @@ final class Admission {
               ? new Version(
                   number,
                   Blanks.of(version.entry(), id -> erased.covers(number, id)),
-                  Blanks.NO_HASH,
+                  Blanks.UNKNOWN,
                   null)
               : version);
     }

@@ -2,6 +2,7 @@ package org.lattice.domain.files;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Op;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
@@ -38,13 +40,13 @@ final class OriginClaims {
       Ledger ledger, ConversationCopy origin, FileQuestion question) {
     Matcher source = SOURCE.matcher(question.getSource());
     long copied = source.matches() ? Long.parseLong(source.group(1)) : Long.MAX_VALUE;
-    if (copied > origin.version()
-        || !HexFormat.of()
-            .formatHex(ledger.histories().hashAt(origin, copied).toByteArray())
-            .equals(source.group(2))) {
+    if (copied > origin.version()) {
       return false;
     }
-    return stayedUntilNaming(ledger, origin, copied, question)
+    ByteString hash = ledger.histories().hashAt(origin, copied);
+    boolean erased = copied < origin.hiddenBefore() || Blanks.isStandIn(hash);
+    return (erased || HexFormat.of().formatHex(hash.toByteArray()).equals(source.group(2)))
+        && stayedUntilNaming(ledger, origin, copied, question)
         && tookPart(ledger, origin, copied, question.getReader());
   }
 

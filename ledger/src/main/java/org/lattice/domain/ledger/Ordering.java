@@ -172,8 +172,10 @@ final class Ordering {
 
   private void checkBase(Conversation document, Delta delta) throws Refusal {
     long base = delta.baseVersion();
+    boolean lost = ErasedHashes.mayBeOnLostBranch(effects, document, delta);
     // Some nodes may have made an erased version blank, and others not yet.
     if (!delta.isBlank()
+        && !lost
         && (copy.lastHashes.has(base, delta.baseHash()) || document.erased().covers(base))) {
       return;
     }
@@ -185,7 +187,7 @@ final class Ordering {
         base > copy.version
             ? ordered.get((int) (base - copy.version - 1)).hash()
             : ledger.histories().hashAt(copy, base);
-    if (!hash.equals(delta.baseHash())) {
+    if (lost || !hash.equals(delta.baseHash())) {
       throw new Refusal(Refusal.BAD_BASE, "the base hash is not that of version " + base);
     }
   }

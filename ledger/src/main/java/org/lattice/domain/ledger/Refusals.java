@@ -76,10 +76,16 @@ public final class Refusals {
       return Stored.wrap(link);
     }
     // Earlier releases left only the kept text.
-    byte[] row = store.get(keptKey(copy, delta));
+    Delta kept = kept(copy, delta.writer(), delta.number());
+    return kept == null ? null : kept.link();
+  }
+
+  /** A refused delta, unless it had no text, or that has been discarded. */
+  public @Nullable Delta kept(ConversationCopy copy, WriterId writer, long number) {
+    byte[] row = store.get(keptKey(copy, writer, number));
     ByteString kept =
         row == null ? ByteString.EMPTY : Stored.parse(KeptRow.parser(), row).getDelta();
-    return kept.isEmpty() ? null : Stored.delta(kept).link();
+    return kept.isEmpty() ? null : Stored.delta(kept);
   }
 
   /** Whom the writer's refused departure would have made owner. No later copy can tell. */
@@ -160,11 +166,12 @@ public final class Refusals {
             .setDelta(delta.bytes())
             .setTimeMs(timeMillis)
             .build();
-    store.write(new Store.Batch().put(keptKey(copy, delta), row.toByteArray()));
+    store.write(
+        new Store.Batch().put(keptKey(copy, delta.writer(), delta.number()), row.toByteArray()));
   }
 
-  private static byte[] keptKey(ConversationCopy copy, Delta delta) {
-    return Keys.KEPT.of(delta.writer().author(), copy.id(), delta.writer().id(), delta.number());
+  private static byte[] keptKey(ConversationCopy copy, WriterId writer, long number) {
+    return Keys.KEPT.of(writer.author(), copy.id(), writer.id(), number);
   }
 
   private static byte[] heirKey(ConversationCopy copy, WriterId writer) {

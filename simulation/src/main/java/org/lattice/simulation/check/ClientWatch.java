@@ -19,6 +19,7 @@ import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.Goodbye;
 import org.lattice.protocol.proto.ClientProto.Held;
 import org.lattice.protocol.proto.ClientProto.Leap;
+import org.lattice.protocol.proto.ClientProto.Open;
 import org.lattice.protocol.proto.ClientProto.Refused;
 import org.lattice.protocol.proto.ClientProto.Saved;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
@@ -40,8 +41,8 @@ final class ClientWatch implements ClientListener {
   /** For each open conversation, the version that the next update must follow. */
   private final Map<String, Long> positions = new HashMap<>();
 
-  /** The version from which an unanswered Open of each conversation resumed, if one did. */
-  private final Map<String, Long> resumes = new HashMap<>();
+  /** Each conversation's unanswered Open, if that resumed. */
+  private final Map<String, Open> resumes = new HashMap<>();
 
   /** A departure that was known to be refused by the first Open is no ground for closing it. */
   private final Map<String, Set<WriterId>> refusedBeforeOpen = new HashMap<>();
@@ -71,7 +72,7 @@ final class ClientWatch implements ClientListener {
         boolean first = floors.putIfAbsent(id, checker.history(id).shown(domain)) == null;
         openedNanos.putIfAbsent(id, checker.nanos());
         if (!message.getOpen().getHash().isEmpty()) {
-          resumes.put(id, message.getOpen().getVersion());
+          resumes.put(id, message.getOpen());
         } else if (first) {
           resumes.remove(id); // Otherwise the answer to the earlier Open may cross this one.
         }
@@ -250,9 +251,10 @@ final class ClientWatch implements ClientListener {
     // A removal may cross a second Open, and is then about the view that the client still has.
     boolean ofView = floor == null || closed.getCause() == Closed.Cause.REMOVED;
     long since = ofView && position != null ? position : floor != null ? floor : 0;
-    Long resumed = resumes.remove(history.id());
+    Open resumed = resumes.remove(history.id());
     if (closed.getCause() != Closed.Cause.NOT_FOUND && floor != null && resumed != null) {
-      since = Math.min(since, resumed); // They may not read what they missed while they were out.
+      // They may not read what they missed while they were out.
+      since = Math.min(since, resumed.getVersion());
     }
     boolean denied =
         closed.getCause() == Closed.Cause.REMOVED
@@ -264,6 +266,11 @@ final class ClientWatch implements ClientListener {
     if (closed.getCause() == Closed.Cause.NOT_FOUND
         && askedNanos != null
         && checker.wasLeftOut(history, domain, askedNanos)) {
+      return;
+    }
+    if (closed.getCause() == Closed.Cause.DIVERGED
+        && resumed != null
+        && history.isAmbiguous(domain, resumed.getVersion(), resumed.getHash())) {
       return;
     }
     require(

@@ -43,6 +43,9 @@ import org.lattice.protocol.Version;
  * only with a delta that a client really sent. Everything else must agree with it for ever.
  */
 public final class History {
+  /** A base hash that no history ever had, for deltas that must not fit. */
+  public static final ByteString NO_BRANCH = Conversation.firstHash("elsewhere.test/pad");
+
   private static final long PRESENT = Long.MAX_VALUE;
 
   private final String id;
@@ -77,6 +80,7 @@ public final class History {
   private final Map<String, Long> stored = new HashMap<>();
   private final Map<String, Long> shown = new HashMap<>();
 
+  private final Set<String> restoredDomains = new HashSet<>();
   private boolean ended;
   private int savedOfMembers;
 
@@ -403,6 +407,7 @@ public final class History {
 
   /** A restore loses what only that domain knew: its outbox, its refusals and what it had shown. */
   void restored(String domain) {
+    restoredDomains.add(domain);
     stored.remove(domain);
     shown.remove(domain);
     promisedThrough
@@ -438,9 +443,10 @@ public final class History {
       require(revocable.remove(delta.writer()), "%s: %s was refused, then applied", id, delta);
       refusedFrom.remove(delta.writer());
     }
-    // A host cannot tell the hashes of an erased span.
+    // A host cannot tell the hashes of an erased span, and the planted one is no branch's.
     require(
-        hasBase(delta) || erased().covers(delta.baseVersion()),
+        hasBase(delta)
+            || (delta.baseHash().equals(NO_BRANCH) && erased().covers(delta.baseVersion())),
         "%s: %s was written against another history",
         id,
         delta);
@@ -510,6 +516,11 @@ public final class History {
       throw new BrokenPromise("%s: nobody sent delta %d of %s".formatted(id, number, writer));
     }
     return delta;
+  }
+
+  /** Whether a restored domain can tell the version from a lost one by neither number nor hash. */
+  boolean isAmbiguous(String domain, long version, ByteString hash) {
+    return restoredDomains.contains(domain) && erased().covers(version) && !Blanks.isStandIn(hash);
   }
 
   private boolean hasBase(Delta delta) {
@@ -585,7 +596,9 @@ public final class History {
         }
       }
     }
-    return code.equals(Refusal.BAD_BASE) && !hasBase(delta);
+    return code.equals(Refusal.BAD_BASE)
+        && (!hasBase(delta)
+            || isAmbiguous(Names.hostOf(id), delta.baseVersion(), delta.baseHash()));
   }
 
   private void replay(Conversation target, Version version) {

@@ -7,11 +7,11 @@ import org.lattice.client.OpenConversation;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Attachment;
 import org.lattice.document.Attributes;
-import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.LocalConversation;
 import org.lattice.document.Op;
 import org.lattice.document.WriterId;
+import org.lattice.simulation.check.History;
 
 /** Random changes that fit a client's document. */
 final class Edits {
@@ -85,7 +85,7 @@ final class Edits {
     switch (dice.between(1, 3)) {
       case 1 -> op = new Op.DeleteMessage(client.newId());
       case 2 -> version += 1_000_000;
-      default -> hash = Conversation.firstHash("elsewhere.test/pad");
+      default -> hash = History.NO_BRANCH;
     }
     WriterId writer = new WriterId(client.address(), client.newId());
     return new Unsaved(
