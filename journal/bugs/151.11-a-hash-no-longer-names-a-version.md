@@ -17,7 +17,7 @@ Three faults with one cause: inside an erased span a version's hash is unknown, 
 | Excusing any writer with a delta saved since the restore | A lost writer's first resent delta can be based before the fork, and its second after it. |
 | Leaving the hash out of a successor's `origin` | The app links to an origin by it. It can still confirm a guess at the whole of a text that is erased later. |
 
-**The checker** again requires each saved delta's base hash to be true. It excuses only the hash that the random runs plant, which is no branch's. It now also accepts `bad_base` and `DIVERGED` from a restored domain for a true hash in a span, since nothing there can tell it from a lost one.
+**The checker** again requires each saved delta's base hash to be true. It excuses only the hash that the random runs plant, which is no branch's. It now also accepts `bad_base` and `DIVERGED` from a restored or overridden domain for a true hash in a span, since nothing there can tell it from a lost one. Two of the first hundred seeds meet that.
 
 **Tests.** `ErasedBasesTest` and `LostBranchErasureTest`. Five of their six stories failed before, and the sixth shows who may go on.
 

@@ -5,9 +5,13 @@ import static org.lattice.simulation.check.BrokenPromise.require;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
@@ -37,6 +41,11 @@ public final class Checker implements Observer {
   private final Trace trace;
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, Integer> restores = new HashMap<>();
+
+  /** The domains that were ever restored or overridden. */
+  private final Set<String> wentBack = new HashSet<>();
+
+  private final List<String> toldAmbiguous = new ArrayList<>();
   private final LevelWatch levels;
   private final Teams teams;
   private final Hasher fingerprint = Hashing.murmur3_128().newHasher();
@@ -52,7 +61,9 @@ public final class Checker implements Observer {
 
   public History history(String conversation) {
     return histories.computeIfAbsent(
-        conversation, id -> new History(id, federation::isEnrolled, levels::wasEverOld, teams));
+        conversation,
+        id ->
+            new History(id, federation::isEnrolled, levels::wasEverOld, wentBack::contains, teams));
   }
 
   public Teams teams() {
@@ -178,8 +189,23 @@ public final class Checker implements Observer {
   @Override
   public void restored(String domain) {
     restores.merge(domain, 1, Integer::sum);
+    wentBack.add(domain);
     teams.restored(domain);
     histories.values().forEach(history -> history.restored(domain));
+  }
+
+  /** For all that it knows, it has lost versions that it had shown. */
+  public void overridden(String domain) {
+    wentBack.add(domain);
+  }
+
+  void toldAmbiguous(String address) {
+    toldAmbiguous.add(address);
+  }
+
+  /** Whether a server has rightly closed a conversation of theirs as diverged, since last asked. */
+  public boolean wasToldDiverged(String address) {
+    return toldAmbiguous.remove(address) || teams.wasToldOfLoss(address);
   }
 
   long nanos() {

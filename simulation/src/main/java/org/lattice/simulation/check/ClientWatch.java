@@ -271,6 +271,7 @@ final class ClientWatch implements ClientListener {
     if (closed.getCause() == Closed.Cause.DIVERGED
         && resumed != null
         && history.isAmbiguous(domain, resumed.getVersion(), resumed.getHash())) {
+      checker.toldAmbiguous(address);
       return;
     }
     require(

@@ -51,6 +51,7 @@ public final class History {
   private final String id;
   private final Predicate<String> hasAccount;
   private final Predicate<String> wasOld;
+  private final Predicate<String> wentBack;
   private final Conversation document;
   private final GroupRights groups;
   private final List<Version> versions = new ArrayList<>();
@@ -80,7 +81,6 @@ public final class History {
   private final Map<String, Long> stored = new HashMap<>();
   private final Map<String, Long> shown = new HashMap<>();
 
-  private final Set<String> restoredDomains = new HashSet<>();
   private boolean ended;
   private int savedOfMembers;
 
@@ -91,9 +91,15 @@ public final class History {
    */
   record Verdict(String code, long byVersion) {}
 
-  History(String id, Predicate<String> hasAccount, Predicate<String> wasOld, Teams teams) {
+  History(
+      String id,
+      Predicate<String> hasAccount,
+      Predicate<String> wasOld,
+      Predicate<String> wentBack,
+      Teams teams) {
     this.groups = new GroupRights(id, teams);
     this.wasOld = wasOld;
+    this.wentBack = wentBack;
     this.hasAccount = hasAccount;
     this.id = id;
     this.document = Conversation.empty(id);
@@ -407,7 +413,6 @@ public final class History {
 
   /** A restore loses what only that domain knew: its outbox, its refusals and what it had shown. */
   void restored(String domain) {
-    restoredDomains.add(domain);
     stored.remove(domain);
     shown.remove(domain);
     promisedThrough
@@ -518,9 +523,9 @@ public final class History {
     return delta;
   }
 
-  /** Whether a restored domain can tell the version from a lost one by neither number nor hash. */
+  /** Whether the domain can tell the version from a lost one by neither number nor hash. */
   boolean isAmbiguous(String domain, long version, ByteString hash) {
-    return restoredDomains.contains(domain) && erased().covers(version) && !Blanks.isStandIn(hash);
+    return wentBack.test(domain) && erased().covers(version) && !Blanks.isStandIn(hash);
   }
 
   private boolean hasBase(Delta delta) {

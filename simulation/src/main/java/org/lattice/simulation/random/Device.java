@@ -185,7 +185,7 @@ final class Device implements ConversationListener {
           Duration.ZERO,
           () ->
               require(
-                  world.checker().teams().wasToldOfLoss(address),
+                  world.checker().wasToldDiverged(address),
                   "%s could not apply an update",
                   address));
     }

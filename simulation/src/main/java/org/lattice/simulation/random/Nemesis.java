@@ -117,6 +117,7 @@ final class Nemesis {
     wentBack = oldRoot ? domain : wentBack;
     world.trace().add(() -> "OVERRIDE without " + lost + (oldRoot ? ", on an old root" : ""));
     world.tally().add(oldRoot ? "overrides of an old root" : "overrides", 1);
+    world.checker().overridden(domain.name());
     ofDomain.lose(lost, oldRoot);
     Runnable remedy =
         () -> {
