@@ -1,6 +1,7 @@
 package org.lattice.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
@@ -28,7 +29,11 @@ public final class Delta {
   private final WriterId writer;
   private final long number;
   private final long baseVersion;
-  private final List<Op> ops;
+
+  // It has one of these two.
+  private final @Nullable List<Op> fewOps;
+  private final @Nullable LooseOps manyOps;
+
   private volatile byte @Nullable [] digest;
 
   /** Reads the rest of the reader's current message. */
@@ -56,11 +61,17 @@ public final class Delta {
     baseHashEnd = in.position();
     int previousBytes = in.skip(DocumentProto.Delta.PREVIOUS_FIELD_NUMBER);
     opsStart = in.position();
-    if (knownOps == null) {
+    List<Op> ops = knownOps;
+    if (ops == null) {
       ops = in.ops(DocumentProto.Delta.OPS_FIELD_NUMBER);
       in.leave(end);
+    }
+    if (end - opsStart < LooseOps.LEAST_BYTES) {
+      fewOps = ops;
+      manyOps = null;
     } else {
-      ops = knownOps;
+      fewOps = null;
+      manyOps = new LooseOps(ops, array, opsStart, end, DocumentProto.Delta.OPS_FIELD_NUMBER);
     }
     if (!Names.isServer(writer.author())) {
       Valid.address(writer.author());
@@ -145,7 +156,7 @@ public final class Delta {
     return number == 1
         && baseVersion == 0
         && !Names.isServer(writer.author())
-        && ops.getFirst().equals(new Op.SetParticipant(writer.author(), Role.OWNER));
+        && ops().getFirst().equals(new Op.SetParticipant(writer.author(), Role.OWNER));
   }
 
   public long baseVersion() {
@@ -191,7 +202,7 @@ public final class Delta {
   }
 
   public List<Op> ops() {
-    return ops;
+    return fewOps != null ? fewOps : requireNonNull(manyOps).get();
   }
 
   public ByteString bytes() {

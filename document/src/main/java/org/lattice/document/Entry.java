@@ -15,7 +15,11 @@ import org.lattice.document.proto.DocumentProto;
 public final class Entry {
 
   private final Delta delta;
-  private final List<Op> ops;
+
+  // It has neither if its operations are the delta's.
+  private final @Nullable List<Op> fewRebased;
+  private final @Nullable LooseOps manyRebased;
+
   private final long timeMillis;
   private final long keyTimeMillis;
   private final byte[] array;
@@ -26,15 +30,22 @@ public final class Entry {
 
   private record Chained(ByteString before, ByteString after) {}
 
-  private Entry(Delta delta, List<Op> ops, long timeMillis, long keyTimeMillis, byte[] array) {
+  /** {@code rebased} is empty if the array has none. */
+  private Entry(Delta delta, List<Op> rebased, long timeMillis, long keyTimeMillis, byte[] array) {
     Valid.integer("a time", timeMillis, 0);
     Valid.integer("a key time", keyTimeMillis, 0);
     this.delta = delta;
-    this.ops = ops;
     this.timeMillis = timeMillis;
     this.keyTimeMillis = keyTimeMillis == 0 ? timeMillis : keyTimeMillis;
     this.array = array;
     this.bytes = UnsafeByteOperations.unsafeWrap(array);
+    boolean many = !rebased.isEmpty() && opsEnd() - opsStart() >= LooseOps.LEAST_BYTES;
+    this.fewRebased = many || rebased.isEmpty() ? null : rebased;
+    this.manyRebased =
+        many
+            ? new LooseOps(
+                rebased, array, opsStart(), opsEnd(), DocumentProto.Entry.REBASED_FIELD_NUMBER)
+            : null;
   }
 
   /** Accepts only the one canonical encoding. {@link Conversation#replay} checks the rebase. */
@@ -53,8 +64,7 @@ public final class Entry {
       if (Ops.equal(rebased, delta.ops()) || (keyTimeMillis != 0 && keyTimeMillis == timeMillis)) {
         throw CanonicalReader.notCanonical();
       }
-      return new Entry(
-          delta, rebased.isEmpty() ? delta.ops() : rebased, timeMillis, keyTimeMillis, in.array());
+      return new Entry(delta, rebased, timeMillis, keyTimeMillis, in.array());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("entry", e);
     }
@@ -73,14 +83,13 @@ public final class Entry {
     if (keyTimeMillis != timeMillis) {
       out.setKeyTimeMs(keyTimeMillis);
     }
-    if (!Ops.equal(rebased, delta.ops())) {
-      for (Op op : rebased) {
-        out.addRebased(Ops.encode(op));
-      }
+    List<Op> recorded = Ops.equal(rebased, delta.ops()) ? List.of() : List.copyOf(rebased);
+    for (Op op : recorded) {
+      out.addRebased(Ops.encode(op));
     }
     DocumentProto.Entry entry = out.build();
     checkSize(entry.getSerializedSize());
-    return new Entry(delta, List.copyOf(rebased), timeMillis, keyTimeMillis, entry.toByteArray());
+    return new Entry(delta, recorded, timeMillis, keyTimeMillis, entry.toByteArray());
   }
 
   /**
@@ -112,7 +121,10 @@ public final class Entry {
 
   /** The rebased operations, one for each of the delta's. They apply to the version before. */
   public List<Op> ops() {
-    return ops;
+    if (fewRebased != null) {
+      return fewRebased;
+    }
+    return manyRebased == null ? delta.ops() : manyRebased.get();
   }
 
   /** The host's clock, as shown. It goes back when a wrong clock is corrected. */
