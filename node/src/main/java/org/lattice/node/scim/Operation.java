@@ -1,5 +1,7 @@
 package org.lattice.node.scim;
 
+import static org.lattice.node.scim.PatchBudget.MOST_OPERATIONS;
+
 import com.google.common.base.Ascii;
 import com.unboundid.scim2.common.Path;
 import com.unboundid.scim2.common.exceptions.BadRequestException;
@@ -17,15 +19,15 @@ import tools.jackson.databind.node.ObjectNode;
  * One change to one attribute. Besides RFC 7644's forms, it takes those that Entra ID documents: an
  * op in any case, paths as the keys of a value, and a removal that lists values.
  */
-record Operation(PatchOpType type, Path path, JsonNode value) {
-  private static final int MOST = 10_000;
-
+record Operation(PatchOpType type, Path path, JsonNode value, int pathChars, PatchBudget budget) {
   static List<Operation> ofPatch(ObjectNode body) throws ScimException {
     JsonNode given = body.path("Operations");
-    if (!given.isArray() || given.size() > MOST) {
-      throw BadRequestException.invalidSyntax("Operations must be a list of at most " + MOST + ".");
+    if (!given.isArray() || given.size() > MOST_OPERATIONS) {
+      throw BadRequestException.invalidSyntax(
+          "Operations must be a list of at most " + MOST_OPERATIONS + ".");
     }
     List<Operation> operations = new ArrayList<>();
+    PatchBudget budget = new PatchBudget();
     for (JsonNode one : given) {
       PatchOpType type =
           switch (Ascii.toLowerCase(one.path("op").stringValue(""))) {
@@ -39,9 +41,9 @@ record Operation(PatchOpType type, Path path, JsonNode value) {
         throw BadRequestException.invalidValue("An operation lacks its value.");
       }
       if (one.hasNonNull("path")) {
-        add(type, Edit.text(one, "path"), value, operations);
+        add(type, Edit.text(one, "path"), value, budget, operations);
       } else if (type != PatchOpType.REMOVE && value.isObject()) {
-        addEach(type, "", value, operations);
+        addEach(type, "", value, budget, operations);
       } else {
         throw BadRequestException.noTarget("An operation lacks its path.");
       }
@@ -49,23 +51,26 @@ record Operation(PatchOpType type, Path path, JsonNode value) {
     return operations;
   }
 
-  private static void add(PatchOpType type, String path, JsonNode value, List<Operation> all)
+  private static void add(
+      PatchOpType type, String path, JsonNode value, PatchBudget budget, List<Operation> all)
       throws ScimException {
+    budget.read(path);
     if (value.isObject() && path.matches("(?i)urn:.*:(User|Group)")) {
-      addEach(type, path + ":", value, all);
+      addEach(type, path + ":", value, budget, all);
       return;
     }
     Path parsed = Path.fromString(Kind.plain(path));
     if (parsed.isRoot()) {
       throw BadRequestException.invalidPath("A path must name an attribute.");
     }
-    all.add(new Operation(type, parsed, value));
+    all.add(new Operation(type, parsed, value, path.length(), budget));
   }
 
-  private static void addEach(PatchOpType type, String schema, JsonNode values, List<Operation> all)
+  private static void addEach(
+      PatchOpType type, String schema, JsonNode values, PatchBudget budget, List<Operation> all)
       throws ScimException {
     for (var field : values.properties()) {
-      add(type, schema + field.getKey(), field.getValue(), all);
+      add(type, schema + field.getKey(), field.getValue(), budget, all);
     }
   }
 
@@ -75,10 +80,12 @@ record Operation(PatchOpType type, Path path, JsonNode value) {
   }
 
   void applyTo(ObjectNode resource) throws ScimException {
+    boolean filtered = path.getElement(0).getValueFilter() != null;
+    budget.apply(
+        pathChars, value, filtered || path.size() > 1 || type == PatchOpType.REMOVE, resource);
     if (Manager.isAt(path) && (type != PatchOpType.REMOVE || !value.isArray())) {
       Manager.removeFrom(resource); // There is only one, so adding replaces.
     }
-    boolean filtered = path.getElement(0).getValueFilter() != null;
     boolean empty = JsonUtils.isNullNodeOrEmptyArray(value);
     if (type == PatchOpType.REMOVE && value.isArray() && !filtered) {
       for (JsonNode item : value) {

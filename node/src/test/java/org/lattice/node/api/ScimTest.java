@@ -517,6 +517,28 @@ class ScimTest {
     }
   }
 
+  @Test
+  void aPatchThatWouldTakeTooMuchIsRefusedBeforeItIsApplied() throws Exception {
+    String numbers = "{'type':'work'},".repeat(699) + "{'type':'work'}";
+    String body = "{'userName':'numbers@a.test','phoneNumbers':[%s]}".formatted(numbers);
+    String user = "Users/" + scim("POST Users", body).ok().at("/id");
+    String each = "{'op':'replace','path':'phoneNumbers[type eq \\'work\\'].value','value':'%s'}";
+    String removal = "{'op':'remove','path':'%s[%svalue eq \\'x\\']'}";
+    String group = "Groups/" + scim("POST Groups", "{'displayName':'Many ors'}").ok().at("/id");
+    String or = "value eq \\'y\\' or ";
+
+    assertThat(patch(user, each.formatted("5".repeat(10_000))).at("/detail")).contains("too much");
+    assertThat(patch(user, removal.formatted("emails", or.repeat(100))).at("/detail"))
+        .contains("1 KiB");
+    assertThat(patch(group, removal.formatted("members", or.repeat(20_000))).at("/detail"))
+        .contains("64 KiB");
+
+    assertThat(patch(group, removal.formatted("members", or.repeat(1000))).status()).isEqualTo(204);
+    assertThat(patch(user, each.replace(".value", ".type").formatted("home")).ok().all("type"))
+        .hasSize(700)
+        .containsOnly("home");
+  }
+
   private static void setActive(String user, boolean active) throws Exception {
     patch(user, "{'op':'replace','path':'active','value':" + active + "}").ok();
   }
