@@ -2,6 +2,7 @@ package org.lattice.cli.operate;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.MoreFiles;
@@ -37,7 +38,10 @@ final class DiscoveryArchive {
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final int PAGE = 500;
 
-  /** A followed conversation waits a round trip for its host's word. */
+  /**
+   * A followed conversation waits a round trip for its host's word, and a file that is not here for
+   * a search of the other domains.
+   */
   private static final int AT_ONCE = 16;
 
   private final NodeConfig config;
@@ -65,6 +69,8 @@ final class DiscoveryArchive {
   /** Without a summary, either the scope has none of it, or there is a reason. */
   private record Fetched(
       String id, Path json, @Nullable Summary summary, @Nullable String reason) {}
+
+  private record FetchedFile(String path, Path bytes, @Nullable String reason) {}
 
   private interface Call<T> {
     T run(AdminClient node) throws IOException;
@@ -97,7 +103,7 @@ final class DiscoveryArchive {
                 .gather(Gatherers.mapConcurrent(AT_ONCE, head -> fetch(head.conversation(), spool)))
                 .toList();
         for (Fetched fetched : all) {
-          add(fetched, zip);
+          add(fetched, spool, zip);
         }
         page = page(page.getLast().conversation());
       }
@@ -139,7 +145,7 @@ final class DiscoveryArchive {
     }
   }
 
-  private void add(Fetched fetched, ZipOutputStream zip) throws IOException {
+  private void add(Fetched fetched, Path spool, ZipOutputStream zip) throws IOException {
     String id = fetched.id();
     Summary summary = fetched.summary();
     if (fetched.reason() != null) {
@@ -147,15 +153,18 @@ final class DiscoveryArchive {
     } else if (summary != null) {
       put(id + "/conversation.json", fetched.json(), zip);
       int files = 0;
-      for (Named file : summary.files()) {
-        try {
-          put(
-              id + "/" + file.path(),
-              steadily(node -> download(node, id, file, fetched.json())),
-              zip);
-          files++;
-        } catch (AdminClient.RefusedException e) {
-          index.missing().add(new Missing(id, file.path(), reason(e)));
+      for (List<Named> some : Lists.partition(summary.files(), AT_ONCE)) {
+        for (FetchedFile one :
+            some.stream()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, file -> fetch(id, file, spool)))
+                .toList()) {
+          if (one.reason() == null) {
+            put(id + "/" + one.path(), one.bytes(), zip);
+            files++;
+          } else {
+            index.missing().add(new Missing(id, one.path(), one.reason()));
+          }
+          Files.delete(one.bytes());
         }
       }
       index
@@ -163,6 +172,20 @@ final class DiscoveryArchive {
           .add(new Listed(id, summary.attributes().get("title"), summary.copy(), files));
     }
     Files.delete(fetched.json());
+  }
+
+  private FetchedFile fetch(String id, Named file, Path spool) {
+    try {
+      Path bytes = Files.createTempFile(spool, "", "");
+      try {
+        return new FetchedFile(
+            file.path(), steadily(node -> download(node, id, file, bytes)), null);
+      } catch (AdminClient.RefusedException e) {
+        return new FetchedFile(file.path(), bytes, reason(e));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Path download(AdminClient from, String id, Named file, Path to)
