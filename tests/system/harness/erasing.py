@@ -2,8 +2,9 @@
 
 import time
 from pathlib import Path
+from typing import Any
 
-from rig import Domain, lattice, within
+from rig import Domain, lattice, need, within
 
 SECRET = "hunter2-Zq9xWvk"
 
@@ -44,6 +45,34 @@ def states(host: Domain, path: str = "/erasures/messages") -> dict[str, str]:
 
 def reach(host: Domain, path: str = "/erasures/messages", **expected: str) -> bool:
     return within(300, lambda: expected.items() <= states(host, path).items(), 0.5)
+
+
+def erase(domain: Domain, user: str, conversation: str, *messages: int) -> tuple[int, Any]:
+    return domain.ask(user, "POST", f"/conversations/{conversation}/erasure/messages",
+                      {"confirm": conversation, "messages": messages})
+
+
+def all_say_erased(host: Domain, *others: Domain, seconds: float = 90) -> bool:
+    """The operators order scrubs, so that none has to rest first."""
+    def done() -> bool:
+        now = states(host)
+        for domain in host, *others:
+            if now.get(domain.name.removesuffix(".test")) == "erasing":
+                domain.serving().admin("POST", "/scrub")
+        return set(now.values()) == {"erased"}
+    return within(seconds, done, 3)
+
+
+def state(domain: Domain, conversation: str, of_messages: bool = False) -> str:
+    """How the domain itself stands with that erasure."""
+    code, page = domain.serving().admin("GET", "/erasures" + "/messages" * of_messages)
+    found = [one for one in page if one["conversation"] == conversation] if code == 200 else []
+    return str(found[0]["domains"].get(domain.name, "")) if found else ""
+
+
+def await_state(domain: Domain, conversation: str, *wanted: str, of_messages: bool = False) -> None:
+    need(within(120, lambda: state(domain, conversation, of_messages) in wanted, 0.3),
+         f"{conversation} is {state(domain, conversation, of_messages)!r}, and not {wanted}")
 
 
 def verified(domain: Domain, conversation: str) -> str:

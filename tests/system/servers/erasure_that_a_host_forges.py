@@ -54,7 +54,8 @@ def story(rig: Rig) -> str | None:
     beta.serving().cli("holds", "release", "--conversation", pad)
     if not within(90, lambda: "signed another blank history" in str(beta.serving().status())):
         return f"the member's operator is not told: {beta.serving().status()}"
-    beta.serving().cli("scrub")
+    if (scrub := beta.serving().cli("scrub", check=False))[0] != 3:
+        return f"the member still has the text, and its scrub says {scrub}"
     record = beta.serving().admin("GET", f"/record?conversation={pad}")[1]
     if "I object" not in str(record) or SECRET not in str(record) or "hosts_word_through" in record:
         return f"the member now has {record}"

@@ -294,6 +294,23 @@ final class ErasureTest extends ErasureStory {
   }
 
   @Test
+  void norDoesAChainWithABackupFromBetweenTheDropAndTheScrub() throws IOException {
+    SimulatedDomain host = federation.domain(A);
+    var _ = operate(A, Records::scrub); // The next must wait.
+    var _ = await(erasure(ALICE).erase());
+    federation.runFor(ofSeconds(20));
+    assertThat(listed()).containsEntry(A, ERASING);
+    ByteString between = backUp(A);
+    awaitErased();
+    Moment since = BackupLoader.momentOf(between.newInput());
+    ByteString changes = host.call(_ -> host.backUp(host.leader(), since));
+
+    host.restore(List.of(between, changes), SimulatedDomain.NODES);
+
+    assertThat(traces(A)).isEmpty();
+  }
+
+  @Test
   void anIdThatIsUsedAgainAfterARestoreIsNotErased() {
     String id = A + "/outage";
     SimulatedDomain host = federation.domain(A);

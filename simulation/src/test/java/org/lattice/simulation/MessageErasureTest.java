@@ -23,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -357,6 +359,34 @@ final class MessageErasureTest extends ErasureStory {
     federation.domain(D).restore(backup, SimulatedDomain.NODES);
     federation.runFor(ofMinutes(3));
     assertThat(traces(D)).isEmpty();
+  }
+
+  @Test
+  void aLongSpanIsMadeBlankInParts() throws Exception {
+    for (int chart = 0; chart < 3000; chart += 20) {
+      int first = chart;
+      alice.edit(
+          edit ->
+              IntStream.range(0, 20)
+                  .forEach(i -> edit.setAttribute("chart" + i, noise(first + i))));
+      federation.runFor(Duration.ofMillis(500));
+    }
+
+    erase(ALICE, by(BOB));
+
+    awaitErased();
+    assertEveryoneGoesOn();
+    for (String domain : List.of(A, B, C)) {
+      assertThat(audit(domain).document().content()).isEqualTo(alice.document().content());
+    }
+  }
+
+  /** About 8 KB that do not compress. */
+  private static String noise(int seed) {
+    return new Random(seed)
+        .ints(8000, ' ', '~')
+        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+        .toString();
   }
 
   @Test

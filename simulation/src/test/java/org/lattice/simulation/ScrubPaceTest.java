@@ -26,6 +26,21 @@ class ScrubPaceTest extends ErasureStory {
     assertThat(traces(A)).isEmpty();
   }
 
+  @Test
+  void aStallDoesNotLengthenTheRest() {
+    Runnable cure = nodeOf(ALICE).process().starve(Duration.ofNanos(100_000), ofSeconds(4));
+    var _ = operate(A, Records::scrub);
+    federation.runFor(ofSeconds(60));
+    cure.run();
+    federation.runFor(ofSeconds(30));
+    assertThat(operate(A, Records::scrubs).finished()).isOne();
+
+    var _ = await(erasure(ALICE).erase());
+
+    federation.runFor(ofMinutes(3));
+    assertThat(listed()).containsEntry(A, ERASED);
+  }
+
   /** The root's store is small in a domain that has split, and says nothing of the others. */
   @Test
   void theRestGoesByTheCopyThatTookLongest() {
