@@ -20,7 +20,8 @@ def story(rig: Rig) -> str | None:
     def attach(name: str, content: bytes) -> tuple[int, str]:
         file = alpha.save("ann", "POST", f"{path}/files?name={name}", content)
         posted = alpha.save("ann", "POST", f"{path}/messages", {"spans": [file["span"]]})
-        until("bob has it", lambda: beta.api("bob", "GET", f"{path}/files/{file['digest']}")[0] == 200)
+        address = f"{path}/files/{file['digest']}"
+        until("bob has it", lambda: beta.api("bob", "GET", address)[0] == 200)
         return posted["message"], file["digest"]
 
     wrong, _ = attach(f"password-{SECRET}.zip", b"an encrypted archive")

@@ -17,7 +17,8 @@ def story(rig: Rig) -> str | None:
     path = f"/conversations/{pad}"
     pasted = alpha.post("ann", pad, f"it is {SECRET}")["message"]
     for _ in range((50 if CONTROL else 100) * 1024 // 235):
-        alpha.save("ann", "PATCH", path, {"attributes": {f"chart{i}": text(8000) for i in range(30)}})
+        charts = {f"chart{i}": text(8000) for i in range(30)}
+        alpha.save("ann", "PATCH", path, {"attributes": charts})
 
     answer = erase(alpha, "ann", pad, pasted)
     if answer[0] == 413:

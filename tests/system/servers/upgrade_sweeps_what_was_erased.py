@@ -1,8 +1,8 @@
 """What release 0.6.0 has erased and left behind is still on the disks after the upgrade.
 
 On that release, Ann attaches a file under a name that gives a secret away, attaches it again under
-a harmless one, and erases the first message. A chain of backups also brings back a conversation that
-was erased whole. In the control she uses the harmless name twice, and nothing is restored."""
+a harmless one, and erases the first message. A chain of backups also brings back a conversation
+that was erased whole. In the control she uses the harmless name twice, and nothing is restored."""
 
 from erasing import SECRET, all_say_erased, await_state, erase, move_old_data_away, on_disks
 from rig import CONTROL, Rig, main, need, release, within
