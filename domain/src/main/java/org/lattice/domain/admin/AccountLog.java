@@ -8,7 +8,9 @@ import org.lattice.domain.account.AccountChange;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Spares;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.PastMembers;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
 
@@ -56,6 +58,11 @@ public final class AccountLog {
     Ledger ledger = services.ledger();
     for (String name : change.restated()) {
       change.write(AccountRows.sweep(name + "@" + ledger.domain(), ledger.appliedIndex()));
+    }
+    if (ledger.format() >= PastMembers.FIRST_FORMAT) {
+      for (Row row : change.command().getRows().getRowsList()) {
+        PastMembers.rowsFor(ledger.store(), row).forEach(change::write);
+      }
     }
     Spares.addTo(change);
     Command command = change.command();

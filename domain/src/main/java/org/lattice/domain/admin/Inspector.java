@@ -9,12 +9,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
+import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.gather.Gathering;
@@ -27,6 +29,7 @@ import org.lattice.domain.ledger.HistoryCursor;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
+import org.lattice.domain.ledger.PastMembers;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.GatherProto.Heads;
 import org.lattice.domain.proto.GatherProto.HeadsQuestion;
@@ -221,12 +224,28 @@ public final class Inspector {
   }
 
   private static List<String> invited(Ledger ledger, String address, String after, int most) {
-    return Stream.concat(Stream.of(address), ledger.groups().everOf(address).stream())
+    return Stream.concat(Stream.of(address), PastMembers.groupsOf(ledger.store(), address).stream())
         .flatMap(participant -> listing(ledger, participant, after, most).stream())
         .distinct()
         .sorted()
         .limit(most)
         .toList();
+  }
+
+  /**
+   * Tests whether an address is the person's, or a group's through which they could ever read.
+   * Nothing here says who is in another domain's groups, so all of those count.
+   */
+  public CompletableFuture<Predicate<String>> addressesOf(String person) {
+    String own = domain.settings().domain();
+    return domain.read(
+        services -> {
+          Predicate<String> groups =
+              Names.isAt(person, own)
+                  ? Set.copyOf(PastMembers.groupsOf(services.ledger().store(), person))::contains
+                  : address -> Group.is(address) && Names.isAt(address, Names.domainOf(person));
+          return groups.or(person::equals);
+        });
   }
 
   private static List<String> listing(Ledger ledger, String address, String after, int most) {

@@ -3,14 +3,13 @@ package org.lattice.domain.account;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.ResourceIndex;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -18,10 +17,8 @@ import org.lattice.domain.proto.PeopleProto.ResourceRow;
 
 /** The rows of the users, or of the groups, that provisioning has made. Only the root has them. */
 public enum Resources {
-  USERS("u"),
-  GROUPS("g");
-
-  private static final int DIGEST_DIGITS = 32;
+  USERS(ResourceIndex.USERS),
+  GROUPS(ResourceIndex.GROUPS);
 
   private final String kind;
 
@@ -45,9 +42,7 @@ public enum Resources {
 
   /** The rows with this prefix hold the ids of the resources that have the term. */
   public byte[] prefix(Term term) {
-    String digest =
-        Hashing.sha256().hashString(term.value().toLowerCase(Locale.ROOT), UTF_8).toString();
-    return Keys.RESOURCE_BY.of(kind, term.attribute(), digest.substring(0, DIGEST_DIGITS));
+    return ResourceIndex.prefix(kind, term.attribute(), term.value());
   }
 
   public boolean has(AccountChange change, String id, Term term) {

@@ -13,7 +13,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Group;
 import org.lattice.document.Limits;
-import org.lattice.document.Names;
 import org.lattice.domain.ledger.GroupRows.Membership;
 import org.lattice.domain.proto.GroupsProto.GroupInvitation;
 import org.lattice.domain.proto.GroupsProto.GroupRow;
@@ -146,25 +145,11 @@ public final class GroupAccess {
 
   /** The groups whose conversations are in an account's inbox without its joining them. */
   public List<String> inInboxOf(String address) {
-    return groupsOf(address, Membership.PRESENT::equals);
-  }
-
-  /** This domain's groups through which a person could ever read anything. */
-  public List<String> everOf(String address) {
-    if (!Names.isAt(address, domain)) {
-      return List.of();
-    }
-    List<String> groups = groupsOf(address, membership -> membership != Membership.NEVER);
-    groups.add(Group.open(domain));
-    return groups;
-  }
-
-  private List<String> groupsOf(String address, Predicate<Membership> wanted) {
     List<String> groups = new ArrayList<>();
     if (isInUse()) {
       groups.add(Group.all(domain));
       for (String group : published().keySet()) {
-        if (Group.isNamed(group) && wanted.test(membership(group, address))) {
+        if (Group.isNamed(group) && isMember(group, address)) {
           groups.add(group);
         }
       }

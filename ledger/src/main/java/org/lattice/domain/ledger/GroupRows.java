@@ -100,12 +100,6 @@ public final class GroupRows {
         : Membership.FORMER;
   }
 
-  /** Whether the account is or was in a group that the conversation has or had. */
-  static boolean wasMember(Store store, String conversation, String address) {
-    return invitations(store, conversation).keySet().stream()
-        .anyMatch(group -> membership(store, group, address) != Membership.NEVER);
-  }
-
   /** By group. */
   static Map<String, GroupInvitation> invitations(Store store, String conversation) {
     Map<String, GroupInvitation> all = new TreeMap<>();

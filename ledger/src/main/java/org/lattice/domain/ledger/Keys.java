@@ -182,6 +182,8 @@ public enum Keys {
   OPEN_JOINED(0xb3, Owner.CONVERSATION_AFTER_NAME),
   /** The same, the other way round. */
   OPEN_JOINER(0xb4, Owner.CONVERSATION),
+  /** Name, id of a group of the directory that it was ever in, or "": see {@link PastMembers}. */
+  EVER_MEMBER(0xc8, Owner.ACCOUNTS),
   /** No parts: PushKey. */
   PUSH_KEY('^', Owner.ACCOUNTS),
   /** Address, conversation that they had been in before: the version that last added them. */

@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.RecordsProto.HoldRow;
@@ -62,10 +63,14 @@ public final class LegalHolds {
         || (days > 0 && provenMillis < erasedMillis + TimeUnit.DAYS.toMillis(days))
         || store.get(Keys.LEGAL_HOLD.of(conversation)) != null
         || Stored.names(store, Keys.LEGAL_HOLD.of()).stream()
-            .anyMatch(
-                subject ->
-                    subject.contains("@")
-                        && (store.get(Keys.INBOX.of(subject, conversation)) != null
-                            || GroupRows.wasMember(store, conversation, subject)));
+            .anyMatch(subject -> subject.contains("@") && tookPart(store, conversation, subject));
+  }
+
+  private static boolean tookPart(Store store, String conversation, String address) {
+    if (store.get(Keys.INBOX.of(address, conversation)) != null) {
+      return true;
+    }
+    Set<String> groups = GroupRows.invitations(store, conversation).keySet();
+    return !groups.isEmpty() && groups.stream().anyMatch(PastMembers.wasIn(store, address));
   }
 }

@@ -41,6 +41,7 @@ class HeldRowsTest {
           Keys.SPARE,
           Keys.BLOCKED,
           Keys.GROUP,
+          Keys.EVER_MEMBER,
           Keys.ACCOUNTS_THROUGH,
           Keys.ROWS_THROUGH,
           Keys.MARKS,

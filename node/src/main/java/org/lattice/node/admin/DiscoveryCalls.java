@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Conversation;
@@ -225,12 +226,8 @@ final class DiscoveryCalls {
     long lastWanted(Period period, @Nullable String person) {
       long head = ask(domain -> domain.inspector().head(id)).version();
       long last = 0;
-      Set<String> theirs = new HashSet<>();
-      if (person != null) {
-        theirs.add(person);
-        theirs.addAll(
-            ask(domain -> domain.read(services -> services.ledger().groups().everOf(person))));
-      }
+      Predicate<String> theirs =
+          person == null ? _ -> false : ask(domain -> domain.inspector().addressesOf(person));
       Set<String> listed = new HashSet<>();
       boolean wanted = false;
       for (List<Version> page = page(0, head);
@@ -239,7 +236,7 @@ final class DiscoveryCalls {
         for (Version version : page) {
           boolean tookPart = person == null || !listed.isEmpty();
           for (Op op : version.entry().ops()) {
-            if (op instanceof Op.SetParticipant set && theirs.contains(set.address())) {
+            if (op instanceof Op.SetParticipant set && theirs.test(set.address())) {
               listed.add(set.address());
             } else if (op instanceof Op.RemoveParticipant(String who)) {
               listed.remove(who);

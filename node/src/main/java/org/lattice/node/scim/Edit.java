@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.Resources.Term;
+import org.lattice.domain.ledger.ResourceIndex;
 import org.lattice.domain.text.PersonNames;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -100,7 +101,7 @@ record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
     Stream<Term> emails =
         json.path("emails").valueStream().map(email -> new Term("emails", text(email, "value")));
     return Stream.concat(
-            Stream.concat(Stream.of(new Term("externalId", externalId())), emails)
+            Stream.concat(Stream.of(new Term(ResourceIndex.EXTERNAL_ID, externalId())), emails)
                 .filter(term -> !term.value().isEmpty()),
             Stream.of(Term.UNNAMED).filter(_ -> displayName(json).isEmpty()))
         .toList();
