@@ -134,6 +134,8 @@ public enum Keys {
   FILE_NAMING(0x90, Owner.CONVERSATION, Holds.TEXT),
   /** Conversation, digest, address: UploaderRow. */
   FILE_UPLOADER(0xcc, Owner.CONVERSATION, Holds.TEXT),
+  /** Followed conversation: the mark of an erasure that keeps its users from it. */
+  VEIL(0xcd, Owner.CONVERSATION),
   /** Conversation, address: the version from which it may read, if the past is hidden. */
   JOINED(0x91, Owner.CONVERSATION),
   /** Conversation: nothing if its past is hidden from those who join, and 1 if it is shared. */
