@@ -275,6 +275,10 @@ public enum Keys {
   HOLE('`', Owner.CONVERSATION),
   /** Hosted conversation, last version, the one before the first: one of the {@link Patches}. */
   PATCH('"', Owner.CONVERSATION, Holds.TEXT),
+  /** Conversation to which this replica could not apply a log entry: Parked. */
+  PARKED(0xc0, Owner.CONVERSATION),
+  /** Such a conversation, log index, place: a Round with one of its commands since. */
+  PARKED_COMMAND(0xc1, Owner.CONVERSATION, Holds.TEXT),
   /** Stopped conversation: nothing. */
   STOPPED('x', Owner.CONVERSATION),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */
