@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,13 +86,23 @@ final class OversizedTest extends ErasureStory {
   @Test
   void aReportNamesTheDomainsThatMatterAndCountsTheRest() {
     int strangers = 18_000;
-    add(strangers, i -> new Op.SetParticipant("x@d%05d%s".formatted(i, "." + LONG), Role.READER));
+    add(strangers, i -> new Op.SetParticipant("x@d%05d.%s".formatted(i, LONG), Role.READER));
 
     for (ErasureReport report :
         List.of(await(erasure(CAROL).report()), await(erasure(CAROL).erase()))) {
       assertThat(report.getDomainsMap()).containsKeys(A, B, C).hasSize(1000);
       assertThat(report.getMoreDomains()).isEqualTo(strangers + 3 - 1000);
     }
+  }
+
+  @Test
+  void namesComeThoughVeryManyDomainsCannotBeAsked() {
+    var _ = await(new Accounts(nodeOf(ALICE).domain()).rename(Map.of("alice", "Alice")));
+    add(18_000, i -> new Op.SetParticipant("x@d%05d.%s".formatted(i, LONG), Role.READER));
+
+    Map<String, String> names =
+        federation.domain(B).call(root -> root.call(bobs -> bobs.names().foreign(PAD, false)));
+    assertThat(names).containsEntry(ALICE, "Alice");
   }
 
   private void add(int count, IntFunction<Op> person) {

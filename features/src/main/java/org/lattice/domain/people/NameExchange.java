@@ -44,6 +44,9 @@ import org.lattice.protocol.proto.FederationProto.Traffic;
 final class NameExchange {
   static final int MOST_NAMES = 1000;
 
+  /** A member keeps no more of what its host tells, and more might fit no frame. */
+  private static final int MOST_TOLD = 3 * MOST_NAMES;
+
   /** Release 0.3.0 never answers. A member waits twice as long, since its host may wait too. */
   private static final long HOSTS_WAIT_NANOS = SECOND;
 
@@ -203,12 +206,12 @@ final class NameExchange {
         String conversation = owed.keySet().iterator().next();
         KnownNames known = requireNonNull(owed.remove(conversation));
         Packet.Builder packet = Packet.newBuilder();
-        packet
-            .addDisplayNamesBuilder()
-            .setConversation(conversation)
-            .putAllNames(known.getNamesMap())
-            .setListsAll(true)
-            .addAllUnnamed(known.getUnnamedList())
+        DisplayNames.Builder told = packet.addDisplayNamesBuilder().setConversation(conversation);
+        Iterables.limit(known.getNamesMap().entrySet(), MOST_TOLD)
+            .forEach(one -> told.putNames(one.getKey(), one.getValue()));
+        told.addAllUnnamed(
+                Iterables.limit(known.getUnnamedList(), MOST_TOLD - told.getNamesCount()))
+            .setListsAll(known.getNamesCount() + known.getUnnamedCount() <= MOST_TOLD)
             .addAllUntold(known.getUntoldList());
         channel.sendPaced(packet, Traffic.BULK, true);
       }
@@ -325,7 +328,7 @@ final class NameExchange {
 
     /** How many of one domain's word are kept, besides writers. */
     private int share() {
-      return hosted ? Math.max(1, MOST_NAMES / asked) : 3 * MOST_NAMES;
+      return hosted ? Math.max(1, MOST_NAMES / asked) : MOST_TOLD;
     }
 
     /** A member speaks only for its own people, and a host for all but ours. */
@@ -370,7 +373,10 @@ final class NameExchange {
     private void settle() {
       Set<String> untoldNow = new TreeSet<>(untold);
       mute().filter(untoldBefore::contains).forEach(untoldNow::add);
-      KnownNames all = known(names, untoldNow).build();
+      // The host's name there stands for all of its conversation's domains.
+      Set<String> named =
+          untoldNow.size() < MOST_NAMES ? untoldNow : Set.of(Names.hostOf(conversation));
+      KnownNames all = known(names, named).build();
       learnt.put(conversation, new Learnt(all, asked, loop.nanos()));
       result.complete(all);
     }

@@ -5,6 +5,8 @@ import static org.lattice.node.api.SlackJson.objects;
 import static org.lattice.node.api.SlackJson.text;
 import static org.lattice.node.api.SlackJson.words;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -131,7 +133,7 @@ final class SlackPayload {
   }
 
   /** Of a kind that is not known here, at least the words and addresses arrive. */
-  private void parts(JsonNode block, Set<String> chosen) {
+  private void parts(JsonNode block, Set<HashCode> chosen) {
     if (block.isArray()) {
       block.forEach(this::block);
     } else if (block.isValueNode()) {
@@ -175,17 +177,21 @@ final class SlackPayload {
     }
   }
 
-  private void option(JsonNode option, Set<String> chosen) {
-    lines.start(chosen.contains(keyOf(option)) ? Lines.with(CHECK, "checked", "1") : CHECK);
+  private void option(JsonNode option, Set<HashCode> chosen) {
+    boolean ticked = !chosen.isEmpty() && chosen.contains(keyOf(option));
+    lines.start(ticked ? Lines.with(CHECK, "checked", "1") : CHECK);
     if (option instanceof ObjectNode whole && whole.has("text")) {
       lines.inThisLine(() -> block(whole.path("text")));
-      block(whole.deepCopy().remove(List.of("text", "value")));
+      // Options can be nested, so the copy must share what is below it.
+      ObjectNode rest = whole.objectNode();
+      rest.setAll(whole);
+      block(rest.remove(List.of("text", "value")));
     } else {
       lines.inThisLine(() -> block(option));
     }
   }
 
-  private static Set<String> chosenIn(JsonNode control) {
+  private static Set<HashCode> chosenIn(JsonNode control) {
     return CHOSEN.stream()
         .filter(control::hasNonNull)
         .map(control::path)
@@ -194,8 +200,9 @@ final class SlackPayload {
         .collect(toSet());
   }
 
-  private static String keyOf(JsonNode option) {
-    return (option.has("value") ? option.path("value") : option).toString();
+  private static HashCode keyOf(JsonNode option) {
+    JsonNode key = option.has("value") ? option.path("value") : option;
+    return Hashing.sha256().hashUnencodedChars(key.toString());
   }
 
   /** Beside a text, a value is for the sender's own use. */

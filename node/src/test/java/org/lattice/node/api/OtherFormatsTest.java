@@ -3,6 +3,7 @@ package org.lattice.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -323,6 +324,27 @@ class OtherFormatsTest {
             """
             {first=1, line=check|¶}{bold=1|backup}¶db1{checked=1, line=check|¶}drain\
             ¶eu{line=check|¶}a{checked=1, line=check|¶}b""");
+  }
+
+  @Test
+  void nestedOptionsAreNotCopiedAtEachLevel() {
+    int depth = 240;
+    String payload =
+        "{'blocks':[%s{'text':'b','x':[%s{}]}%s]}"
+            .formatted(
+                "{'type':'checkboxes','text':'a','options':[".repeat(depth),
+                "{},".repeat(20_000),
+                "]}".repeat(depth));
+    String shallow = "{'blocks':[{'text':'b','x':[%s{}]}]}".formatted("{},".repeat(20_000));
+
+    assertThat(allocatedBy(payload)).isLessThan(5 * allocatedBy(shallow));
+  }
+
+  private static long allocatedBy(String payload) {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThat(slack(payload)).contains("b");
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
   @Test
