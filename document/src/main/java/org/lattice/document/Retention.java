@@ -11,6 +11,11 @@ public final class Retention {
 
   private Retention() {}
 
+  /** Whether the operation sets a period, as opposed to lifting one. */
+  public static boolean isSetBy(Op op) {
+    return op instanceof Op.SetAttribute set && set.key().equals(KEY) && !set.value().isEmpty();
+  }
+
   /** 0 if none is set. */
   public static int days(Document document) {
     return days(document.attributes().getOrDefault(KEY, ""));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.domain.budget.InvitationCounts.MOST_FOR_ONE;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.lattice.domain.admin.AccountTokens;
 import org.lattice.domain.admin.Accounts;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
+import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
 
 /** Pat has signed in, is not exempt, and keeps inviting Bob, who never writes. */
@@ -81,6 +83,33 @@ class InvitationLimitTest extends CallStory {
       assertThat(answer(write.apply(A + "/spam" + n, everyone)))
           .isEqualTo(n < MOST_FOR_ONE ? "ok" : REFUSED);
     }
+  }
+
+  @Test
+  void aSuccessorsGroupsCountAndARefusedOneMakesNoCopy() {
+    save(new Op.SetParticipant("pat@a.test", Role.EDITOR));
+    String closed = new Staff(federation, A).publish("board", ALICE);
+    assertThat(continueWith(closed, "closed")).isEqualTo("forbidden");
+    assertThat(continueWith(closed.replace("board", "bored"), "misspelt"))
+        .isEqualTo("unknown_account");
+    for (int n = 0; n < MOST_FOR_ONE; n++) {
+      assertThat(continueWith(Group.all(A), "all" + n)).isEqualTo("ok");
+    }
+    assertThat(continueWith(Group.all(A), "all0")).isEqualTo("ok");
+    assertThat(continueWith(Group.all(A), "further")).isEqualTo(REFUSED);
+
+    for (String name : List.of("closed", "misspelt", "further")) {
+      assertThat(answer(reads("pat@a.test").document(A + "/" + name, _ -> true)))
+          .isEqualTo("not_found");
+    }
+  }
+
+  private String continueWith(String group, String name) {
+    SimulatedNode node = nodes.getFirst();
+    var caller = new Write.Caller("pat@a.test", token, name, 60_000);
+    var wish = new Successor.Wish(PAD, name, null, Map.of(group, Role.READER));
+    return answer(
+        new Successor(node.domain(), node.process(), caller, wish, SuccessorTest.AT_ONCE).run());
   }
 
   @Test

@@ -12,6 +12,7 @@ import org.lattice.client.OpenConversation;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Retention;
 import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 import org.lattice.domain.account.TokenLimits;
@@ -33,6 +34,16 @@ class LimitedTokenTest extends Story {
 
     client.submit(
         PAD, delta(2, alice.version(), alice.hash(), new Op.SetAttribute("parent", A + "/other")));
+
+    assertTurnedAway(client);
+  }
+
+  @Test
+  void noneCanHaveAConversationErasedByItsRetention() {
+    RawClient client = connect(home.leader(), lasting(Duration.ofDays(7)));
+
+    client.submit(
+        PAD, delta(1, alice.version(), alice.hash(), new Op.SetAttribute(Retention.KEY, "1")));
 
     assertTurnedAway(client);
   }

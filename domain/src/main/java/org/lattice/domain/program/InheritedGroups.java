@@ -2,6 +2,8 @@ package org.lattice.domain.program;
 
 import static java.util.stream.Collectors.toCollection;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,19 +11,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.Group;
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.GroupInviters;
 import org.lattice.domain.ledger.GroupRows;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.service.Services;
+import org.lattice.domain.session.Strangers;
 
 /**
  * The groups of a {@link Successor}. No creation can name one, so they come in its last write. A
@@ -43,6 +51,44 @@ final class InheritedGroups {
                     && Names.isAt(one, ledger.domain())
                     && !GroupRows.mayInvite(ledger.store(), one, caller));
     return all;
+  }
+
+  /** Refuses beforehand what the last write would be refused for, when the copy already exists. */
+  static void check(Ledger ledger, Map<String, Role> people, String caller) {
+    Multiset<String> domains = HashMultiset.create();
+    for (String group : among(people)) {
+      if (domains.add(Names.domainOf(group), 1) == Limits.GROUPS_OF_A_DOMAIN) {
+        throw new DeniedException(
+            Refusal.TOO_LARGE,
+            "A conversation may have " + Limits.GROUPS_OF_A_DOMAIN + " groups of one domain.");
+      }
+      try {
+        if (Names.isAt(group, ledger.domain())) {
+          GroupInviters.check(ledger, group, caller);
+        }
+      } catch (Refusal refusal) {
+        throw new DeniedException(refusal.code(), refusal.getMessage());
+      }
+    }
+  }
+
+  /** Counts them against the caller's limit on invitations, which the last write then passes. */
+  static CompletableFuture<Void> count(
+      Services services, Write.Caller caller, String successor, Map<String, Role> people) {
+    return services
+        .views()
+        .strangers()
+        .admitGroups(caller.address(), caller.token(), successor, among(people))
+        .thenAccept(
+            refusal -> {
+              if (refusal.isPresent()) {
+                throw new DeniedException(Strangers.CODE, refusal.get());
+              }
+            });
+  }
+
+  private static List<String> among(Map<String, Role> people) {
+    return people.keySet().stream().filter(Group::is).sorted().toList();
   }
 
   /** Whether there is such a write. It follows from the request and the origin's version alone. */

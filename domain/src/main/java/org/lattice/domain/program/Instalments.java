@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.lattice.document.Attachment;
 import org.lattice.document.Op;
+import org.lattice.document.Retention;
 import org.lattice.document.WriterId;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.call.Method;
@@ -85,15 +86,15 @@ final class Instalments {
             .bequeath(bequest, Attachment.namedBy(ops).toList())
             .thenCompose(
                 _ ->
-                    given.getOfCrowd()
-                        ? addCrowd(domain, id, write, ops)
+                    given.getOfCrowd() || ops.stream().anyMatch(Retention::isSetBy)
+                        ? applyWaived(domain, id, write, ops)
                         : write.apply(id, new Change.Plain(ops)))
             .thenCompose(outcome -> keepingNoText(domain, id, write, outcome));
       }
     };
   }
 
-  private static CompletableFuture<Outcome> addCrowd(
+  private static CompletableFuture<Outcome> applyWaived(
       DomainAccess domain, String id, Write write, List<Op> ops) {
     return domain.call(
         services ->

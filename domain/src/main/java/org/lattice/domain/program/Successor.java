@@ -240,6 +240,7 @@ public final class Successor {
       throw new DeniedException(
           Refusal.TOO_LARGE, "A conversation may have " + Limits.PARTICIPANTS + " participants.");
     }
+    InheritedGroups.check(services.ledger(), people, caller.address());
     if (services.ledger().format() < InheritedCrowd.FIRST_FORMAT
         || people.size() <= Crowd.MOST_LISTED
         || !crowdOf(origin).isManyOf(people)) {
@@ -400,7 +401,10 @@ public final class Successor {
       FrozenConversation origin, Map<String, Role> found, boolean crowd) {
     Map<String, Role> people = wish.peopleGiven(found);
     return domain
-        .call(services -> completedFuture(services.ledger().store()))
+        .call(
+            services ->
+                InheritedGroups.count(services, caller, id, people)
+                    .thenApply(_ -> services.ledger().store()))
         .thenCompose(
             store ->
                 banned(origin)

@@ -18,6 +18,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Retention;
 import org.lattice.domain.account.TokenUse;
 import org.lattice.domain.budget.Pool;
 import org.lattice.domain.budget.Starts;
@@ -461,6 +462,12 @@ final class Session extends Chain.Link<Session> {
       return;
     }
     Delta delta = submit.delta();
+    if (token.hasScope()
+        && delta.ops().stream().anyMatch(Retention::isSetBy)
+        && !sessions.views().strangers().waives(submit.conversation(), delta)) {
+      goodbye(Goodbye.Cause.UNAUTHORIZED, "the token may not have a conversation erased");
+      return;
+    }
     boolean afterDeferral =
         handedBack.precedes(submit.conversation(), delta.writer().id(), delta.number())
             || submit.afterDeferral();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -87,8 +88,20 @@ public final class Strangers {
     return counts.take(wish.addGuests(InvitationCounts.CROWD).build()).thenApply(List::isEmpty);
   }
 
+  /** Counts a successor's groups, or says why there is no room. A repeat counts once. */
+  public CompletableFuture<Optional<String>> admitGroups(
+      String account, String token, String successor, List<String> groups) {
+    if (groups.isEmpty() || isExempt(account, Tokens.key(token))) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Inviting.Builder wish = Inviting.newBuilder().setAccount(account).setOccasion(successor);
+    return take(wish.addAllGuests(groups).build())
+        .thenApply(over -> over.isEmpty() ? Optional.empty() : Optional.of(reason(over)));
+  }
+
   /**
-   * While it runs, that very write of a crowd that was {@linkplain #admitsCrowd admitted} is free.
+   * While it runs, that very write of a successor's is not judged again: its people were counted
+   * beforehand, and its retention is the origin's.
    */
   public <T> CompletableFuture<T> waiving(
       String conversation, WriterId writer, List<Op> ops, Supplier<CompletableFuture<T>> write) {
@@ -97,6 +110,11 @@ public final class Strangers {
     return CompletableFuture.completedFuture(waiver)
         .thenCompose(_ -> write.get())
         .whenComplete((_, _) -> waivers.remove(waiver));
+  }
+
+  boolean waives(String conversation, Delta delta) {
+    return delta.number() == 1
+        && waivers.contains(new Waiver(conversation, delta.writer(), delta.ops()));
   }
 
   /** Cheap for a keystroke. */
@@ -157,8 +175,7 @@ public final class Strangers {
 
     /** Counts a delta that {@link #limits} applies to, if there is room. */
     boolean admits(Conversation document, Delta delta) {
-      if (delta.number() == 1
-          && waivers.contains(new Waiver(document.id(), delta.writer(), delta.ops()))) {
+      if (waives(document.id(), delta)) {
         return true;
       }
       String account = delta.writer().author();

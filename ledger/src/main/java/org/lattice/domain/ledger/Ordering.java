@@ -208,12 +208,8 @@ final class Ordering {
   }
 
   private void checkGroup(Conversation document, String group, String inviter) throws Refusal {
-    if (document.role(group) == null && !GroupRows.mayInvite(ledger.store(), group, inviter)) {
-      throw GroupRows.exists(ledger.store(), group)
-          ? new Refusal(
-              Refusal.FORBIDDEN,
-              "The operator of " + ledger.domain() + " does not let you add " + group + ".")
-          : new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no group " + group + ".");
+    if (document.role(group) == null) {
+      GroupInviters.check(ledger, group, inviter);
     }
   }
 

@@ -22,6 +22,7 @@ import org.lattice.document.HistoryChoice;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.PrivateReplies;
+import org.lattice.document.Retention;
 import org.lattice.document.Role;
 import org.lattice.document.Span;
 import org.lattice.document.VisibleEdit;
@@ -212,13 +213,16 @@ final class WriteCalls {
     if (ops.isEmpty()) {
       throw HttpException.badRequest("Give a title, some attributes or shareHistory.");
     }
-    if (ops.stream()
-        .noneMatch(
+    if (ops.stream().anyMatch(Retention::isSetBy)) {
+      call.request().setUse(TokenUse.CREDENTIALS); // As for any other way to erase.
+    } else if (ops.stream()
+        .anyMatch(
             op -> op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT))) {
+      // Its answer tells who is in that other conversation.
+      call.request().setUse(TokenUse.ANYWHERE);
+    } else {
       return apply(call, null, new Change.Plain(ops));
     }
-    // Its answer tells who is in that other conversation.
-    call.request().setUse(TokenUse.ANYWHERE);
     return call.server()
         .bearers()
         .authenticate(call.request())

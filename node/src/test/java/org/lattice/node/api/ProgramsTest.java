@@ -95,6 +95,18 @@ class ProgramsTest extends ApiFixture {
   }
 
   @Test
+  void aLimitedTokenSetsNoRetentionThoughItsSuccessorInheritsOne() throws Exception {
+    Program brief = limited(alice, "'expiresMs':" + (System.currentTimeMillis() + 3_600_000));
+    String period = "{'attributes':{'!retention':'30'}}";
+
+    assertThat(brief.steadily("PATCH " + pad, period).status()).isEqualTo(403);
+    alice.steadily("PATCH " + pad, period).ok();
+    String heir = brief.steadily("POST " + pad + "/successor", "{}").ok().at("/conversation");
+    assertThat(alice.steadily("GET conversations/" + heir, "").ok().text()).contains("!retention");
+    brief.steadily("PATCH " + pad, "{'attributes':{'!retention':''}}").ok();
+  }
+
+  @Test
   void aTokenExpiresAndNoRepeatOrListWidensOrRevivesIt() throws Exception {
     String secret = "'secret':'%s'".formatted("s".repeat(32));
     Program reader = limited(alice, secret + ",'access':'read'");
