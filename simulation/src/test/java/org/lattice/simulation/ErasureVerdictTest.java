@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,12 +21,15 @@ import org.lattice.document.Limits;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Step;
+import org.lattice.domain.Domain;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.OwnersErasure;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 import org.lattice.protocol.proto.ErasureProto.MessageCounts;
 
@@ -56,17 +60,24 @@ final class ErasureVerdictTest extends ErasureStory {
 
   @Test
   void anOwnerWhoseRemovalIsSavedErasesNothing() {
+    Set<String> answers = new HashSet<>();
     for (int lead = 0; lead < RACES; lead++) {
       String id = federation.user(ALICE).create("deal" + lead, ">", List.of()).id();
       federation.runFor(ofSeconds(1));
-      assertThat(answer(send(ALICE, id, List.of(new Op.SetParticipant(ANN, Role.OWNER)))))
-          .isEqualTo("ok");
-      var removal = send(ALICE, id, List.of(new Op.RemoveParticipant(ANN)));
-      federation.runFor(ofMillis(lead));
-      var erasure = new OwnersErasure(nodeOf(ANN).domain(), ANN, id).erase();
+      var promotion = send(ALICE, id, List.of(new Op.SetParticipant(ANN, Role.OWNER)));
+      long promoted = ((Outcome.Saved) await(promotion)).version();
+      federation.runFor(ofSeconds(1));
+      var _ = send(ALICE, id, List.of(new Op.RemoveParticipant(ANN)));
+      federation.runFor(ofMillis(lead).dividedBy(3));
+      // As from another domain, whose own check may have gone by an older copy.
+      var request = ErasureRequest.newBuilder().setBy(ANN).setErase(true).build();
+      Domain leader = federation.domain(A).leader().domain();
+      ErasureReport report = await(leader.call(services -> services.erasures().ask(id, request)));
 
-      assertThat(List.of(answer(removal), answer(erasure))).containsOnlyOnce("ok");
+      assertThat(report.getErasure().getVersion()).isIn(0L, promoted);
+      answers.add(report.getRefusal().name());
     }
+    assertThat(answers).contains("NOT_FOUND");
   }
 
   @Test
@@ -172,6 +183,31 @@ final class ErasureVerdictTest extends ErasureStory {
 
     save(new Op.SetAttribute("field0", ""));
     assertThat(erase(ALICE, by(BOB), 0, "").getErased()).isEqualTo(1);
+  }
+
+  @Test
+  void aHoldsSubjectIsToldWhatAColleagueIs() {
+    hold(A, ANN);
+    List<ErasureState> told = new ArrayList<>();
+    for (String address : List.of(ANN, ALICE)) {
+      String id = federation.user(address).create("own" + told.size(), ">", List.of()).id();
+      federation.runFor(ofSeconds(1));
+      var erasure = new OwnersErasure(nodeOf(address).domain(), address, id);
+      told.add(await(erasure.erase()).getDomainsOrThrow(A));
+      federation.runFor(ofSeconds(90));
+      told.add(await(erasure.report()).getDomainsOrThrow(A));
+    }
+
+    assertThat(told).containsOnly(ErasureState.MAY_KEEP);
+    assertThat(await(erasure(CAROL).erase()).getDomainsOrThrow(A)).isEqualTo(ErasureState.KEPT);
+  }
+
+  @Test
+  void ownersSeeTheReportOfAnErasureByRetention() {
+    var _ = operate(A, records -> records.setPeriod(PAD, 1));
+    pass(ofDays(1));
+
+    assertThat(await(erasure(CAROL).report()).getErasure().getBy()).isEqualTo("retention");
   }
 
   private MessageCounts erase(String address, MessageChoice choice, long version, String key) {

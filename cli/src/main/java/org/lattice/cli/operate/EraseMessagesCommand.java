@@ -33,7 +33,12 @@ public final class EraseMessagesCommand extends DomainCommand {
       description = "Without it, all that the person was ever in.")
   private @Nullable String conversation;
 
-  @Option(names = "--message", paramLabel = "ID", split = ",", description = "These.")
+  @Option(
+      names = "--message",
+      paramLabel = "ID",
+      split = ",",
+      arity = "1..*",
+      description = "These.")
   private List<Long> messages = new ArrayList<>();
 
   @Option(
@@ -60,6 +65,9 @@ public final class EraseMessagesCommand extends DomainCommand {
             ? null
             : Spellings.address(person.contains("@") ? person : person + "@" + config.domain());
     AdminClient node = servingNode(config);
+    if (author != null) {
+      checkKnown(node, config.domain(), author);
+    }
     var which = new AdminClient.Messages(messages, author, deleted);
     List<Result> results = new ArrayList<>();
     if (conversation != null) {
@@ -67,6 +75,9 @@ public final class EraseMessagesCommand extends DomainCommand {
       print(results.getFirst());
     } else {
       eraseEverywhere(node, config.domain(), which, results);
+      if (results.isEmpty() && !deleted && !Names.isAt(requireNonNull(author), config.domain())) {
+        throw new IOException("no conversation that you host has a message by " + author);
+      }
     }
     if (!confirmed) {
       throw new IOException("nothing is erased. Repeat this with --yes");
@@ -79,6 +90,18 @@ public final class EraseMessagesCommand extends DomainCommand {
       out().println(left + " conversations still have some.");
     }
     return left == 0 ? 0 : 3;
+  }
+
+  /** Otherwise a misspelt person would seem to have no messages left. */
+  private static void checkKnown(AdminClient node, String domain, String author)
+      throws IOException {
+    if (!Names.isAddress(author)) {
+      throw new IOException(author + " is no account's name or address");
+    }
+    if (Names.isAt(author, domain)
+        && node.account(author.substring(0, author.indexOf('@'))).isEmpty()) {
+      throw new IOException("there is no account " + author);
+    }
   }
 
   private void eraseEverywhere(

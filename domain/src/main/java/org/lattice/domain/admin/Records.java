@@ -149,8 +149,8 @@ public record Records(DomainAccess domain) {
   /** Completes once one has begun. */
   public CompletableFuture<Boolean> scrub() {
     return domain
-        .read(Records::upgraded)
-        .thenCompose(services -> services.erasures().scrubs().begin())
+        .read(services -> services)
+        .thenCompose(services -> upgraded(services).erasures().scrubs().begin())
         .thenCompose(begun -> begun ? completedFuture(true) : scrub());
   }
 

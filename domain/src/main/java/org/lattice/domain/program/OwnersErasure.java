@@ -14,10 +14,13 @@ import org.lattice.document.Refusal;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.proto.FilesProto.Inheritance;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** What a user may do about erasing a conversation or its messages. Its host judges who may. */
@@ -100,7 +103,16 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
                       domain.requireCaller();
                       return services.erasures().ask(conversation, request);
                     }))
-        .thenApply(this::unlessRefused);
+        .thenApply(this::unlessRefused)
+        .thenCompose(report -> domain.read(services -> discreet(services.ledger(), report)));
+  }
+
+  /** Whether their own domain has kept it would tell people that they are under a hold. */
+  private static ErasureReport discreet(Ledger ledger, ErasureReport report) {
+    return report.containsDomains(ledger.domain())
+            && LegalHolds.all(ledger.store()).keySet().stream().anyMatch(Names::isAddress)
+        ? report.toBuilder().putDomains(ledger.domain(), ErasureState.MAY_KEEP).build()
+        : report;
   }
 
   /** Only this domain knows whether the account is the one that was invited. */

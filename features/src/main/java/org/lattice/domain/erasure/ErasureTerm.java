@@ -1,12 +1,18 @@
 package org.lattice.domain.erasure;
 
+import static java.util.Comparator.comparing;
+
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Conversation;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
+import org.lattice.document.Role;
 import org.lattice.domain.files.Awaited;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.lead.Leader;
@@ -44,6 +50,8 @@ record ErasureTerm(
   Timekeeper time() {
     return leader.time();
   }
+
+  private static final int MOST_OWNERS = 2000;
 
   Erasures erasures() {
     return ledger.erasures();
@@ -149,6 +157,18 @@ record ErasureTerm(
                 .setTimeMs(loop.wallMillis())
                 .setCreatedMs(createdMillis)
                 .setSeal(erasures().seal(copy.id(), createdMillis)));
+  }
+
+  /** Those who may read the report later: whoever erases, and then first those who can ask. */
+  List<String> owners(Conversation document, String by) {
+    Comparator<String> order =
+        comparing((String owner) -> !owner.equals(by))
+            .thenComparing(owner -> !Names.isAt(owner, ledger.domain()))
+            .thenComparing(owner -> !ledger.federatesWith(Names.domainOf(owner)));
+    return Maps.filterValues(document.participants(), Role.OWNER::equals).keySet().stream()
+        .sorted(order)
+        .limit(MOST_OWNERS)
+        .toList();
   }
 
   private void log(String conversation, ErasureStep.Builder step, @Nullable Runnable applied) {

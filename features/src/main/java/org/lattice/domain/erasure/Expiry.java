@@ -25,6 +25,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
+import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.Alarm;
 import org.lattice.platform.Store;
@@ -147,7 +148,11 @@ public final class Expiry implements Ledger.Listener {
     if (isOver(
             subject -> days(Keys.RETENTION, subject), copy.id(), changedMillis, term.provenMillis())
         || isOverForOwners(copy, changedMillis)) {
-      term.close(copy.id(), term.decide(copy, Erasures.RETENTION).setIfUnchanged(true), null);
+      ErasureStep.Close.Builder close = term.decide(copy, Erasures.RETENTION).setIfUnchanged(true);
+      if (ledger.documents().canLoad(copy) && ledger.cache().hasRoomFor(copy)) {
+        close.addAllOwners(term.owners(ledger.documents().of(copy), Erasures.RETENTION));
+      }
+      term.close(copy.id(), close, null);
     }
   }
 

@@ -1,15 +1,11 @@
 package org.lattice.domain.erasure;
 
-import static java.util.Comparator.comparing;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.security.MessageDigest;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -39,7 +35,6 @@ import org.lattice.protocol.proto.FederationProto.Packet;
 /** A host's part: it decides an erasure, tells each member until that has answered, and reports. */
 final class HostErasures {
   private static final long POLL_NANOS = SECOND;
-  private static final int MOST_OWNERS = 2000;
 
   /** Its report repeats it. */
   private static final int MOST_REQUEST_BYTES = 32 << 10;
@@ -93,7 +88,7 @@ final class HostErasures {
       term.close(
           conversation,
           term.decide(ledger.conversation(conversation), request.getBy())
-              .addAllOwners(owners(document, request.getBy()))
+              .addAllOwners(term.owners(document, request.getBy()))
               .setIfUnchanged(request.getVersion() != 0),
           () -> {
             var _ = admit(conversation, request, answer);
@@ -136,18 +131,6 @@ final class HostErasures {
       return null;
     }
     return document;
-  }
-
-  /** Those who may read the report later: whoever erases, and then first those who can ask. */
-  private List<String> owners(Conversation document, String by) {
-    Comparator<String> order =
-        comparing((String owner) -> !owner.equals(by))
-            .thenComparing(owner -> !Names.isAt(owner, ledger.domain()))
-            .thenComparing(owner -> !ledger.federatesWith(Names.domainOf(owner)));
-    return Maps.filterValues(document.participants(), Role.OWNER::equals).keySet().stream()
-        .sorted(order)
-        .limit(MOST_OWNERS)
-        .toList();
   }
 
   /** Whether each member would erase. */

@@ -224,12 +224,13 @@ final class MessageRequests {
 
   /** Only one that has been erased whole meanwhile is not found. */
   private static ErasureReport.Builder refusal(String code, String reason) {
-    ErasureReport.Refusal cause =
-        switch (code) {
-          case org.lattice.document.Refusal.OUTDATED -> ErasureReport.Refusal.OUTDATED;
-          case org.lattice.document.Refusal.NOT_PARTICIPANT -> ErasureReport.Refusal.NOT_FOUND;
-          default -> ErasureReport.Refusal.TOO_LARGE;
-        };
-    return ErasureReport.newBuilder().setRefusal(cause).setReason(reason);
+    ErasureReport.Builder report = ErasureReport.newBuilder();
+    return switch (code) {
+      case org.lattice.document.Refusal.NOT_PARTICIPANT ->
+          report.setRefusal(ErasureReport.Refusal.NOT_FOUND);
+      case org.lattice.document.Refusal.OUTDATED ->
+          report.setRefusal(ErasureReport.Refusal.OUTDATED).setReason(reason);
+      default -> report.setRefusal(ErasureReport.Refusal.TOO_LARGE).setReason(reason);
+    };
   }
 }

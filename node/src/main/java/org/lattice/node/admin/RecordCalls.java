@@ -109,7 +109,11 @@ final class RecordCalls {
                   case NO_MESSAGE -> throw HttpException.notFound(id + " has no such message.");
                   case OUTDATED, TOO_LARGE ->
                       throw new AccountConflictException(OwnersErasure.reasonOf(id, report));
-                  default -> throw HttpException.notFound("This server does not hold " + id + ".");
+                  // A host on 0.6.0 calls any other obstacle not found, but gives its reason.
+                  default ->
+                      throw report.getReason().isEmpty()
+                          ? HttpException.notFound("This server does not hold " + id + ".")
+                          : HttpException.conflict(report.getReason());
                 });
   }
 
