@@ -31,7 +31,7 @@ def story(rig: Rig) -> str | None:
     node.cli("backup", after := alpha.folder / "after", "--since", between)
     if not CONTROL:
         alpha.stop()
-        node.cli("restore", between, after)
+        node.cli("restore", "--keep-tokens", between, after)
         alpha.start()
         move_old_data_away(alpha)
         found = on_disks(alpha)

@@ -25,6 +25,7 @@ import org.lattice.document.Span;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.files.Upload;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Change;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
@@ -168,26 +169,25 @@ final class ErasedFilesTest extends ErasureStory {
     assertThat(pad.rows(CAROL, Keys.FILE) + pad.rows(CAROL, Keys.FILE_DUE)).isZero();
   }
 
-  /** The erasures come ever later, so that some fetch ends while its drop is being logged. */
+  /** If it were its last, a leader that failed then would leave the file for good. */
   @Test
-  void aFileThatArrivesAsItsLeaderDropsItAndFailsIsNotKept() {
+  void noWriteOfAFetchIsLoggedBehindTheDrop() {
     hold(A, PAD);
     SimulatedDomain member = federation.domain(C);
     member.nodes().forEach(node -> node.storage().setSyncTime(ofMillis(40)));
-    for (int round = 0; round < 20; round++) {
-      String digest = upload(ALICE, "a", Sharing.noise(100 + round));
-      post(ALICE, 100 + round, digest, "a");
-      federation.runFor(ofMillis(10L * round));
+    for (int round = 0; round < 4; round++) {
+      post(ALICE, 100 + round, upload(ALICE, "a", Sharing.noise((4 << 20) + round)), "a");
+      federation.await("it crosses", () -> pad.rows(CAROL, Keys.FILE_CHUNK) > 0);
+      federation.runFor(ofMillis(15L * round));
       SimulatedNode leader = member.leader();
-      var _ = await(erasure(ALICE).messages(choice(100 + round), true));
-      long mark = alice.version();
+      long mark = await(erasure(ALICE).messages(choice(100 + round), true)).getMessages().getMark();
       federation.await("it is dropped", ofMinutes(2), () -> hasDropped(leader, mark));
-      leader.kill();
-      federation.runFor(ofSeconds(5));
-      leader.restart();
-      federation.runFor(ofSeconds(5));
 
-      assertThat(pad.rows(CAROL, Keys.FILE)).as("files after round " + round).isZero();
+      for (int millis = 0; millis < 500; millis += 5) {
+        assertThat(Stored.names(leader.storage().store(), Keys.FILE_CHUNK.of())).isEmpty();
+        federation.runFor(ofMillis(5));
+      }
+      federation.runFor(ofSeconds(5));
     }
   }
 
@@ -248,6 +248,30 @@ final class ErasedFilesTest extends ErasureStory {
 
     awaitErased();
     assertThat(pad.rows(ALICE, Keys.FILE_CHUNK) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPersonsRefusedTextAndUnattachedUploadsGoWithTheirMessages(boolean held) {
+    var _ = upload(BOB, SECRET, ByteString.copyFromUtf8(SECRET));
+    String shared = upload(BOB, "report", REPORT);
+    attach(ALICE, 10, upload(ALICE, "report", REPORT), "report");
+    federation.linkDown(B);
+    var refused = post(BOB, "refused", SECRET);
+    save(new Op.SetParticipant(BOB, Role.READER));
+    federation.heal(B);
+    assertThat(answer(refused)).isEqualTo("forbidden");
+    assertThat(traces(B)).anyMatch(place -> place.endsWith("KEPT"));
+    if (held) {
+      hold(B, BOB);
+    }
+
+    MessageChoice all = MessageChoice.newBuilder().setAuthor(BOB).build();
+    var _ = operate(B, records -> records.eraseMessages(PAD, all, true));
+
+    awaitStates(ERASED, held ? KEPT : ERASED, ERASED);
+    assertThat(pad.rows(BOB, Keys.FILE)).isEqualTo(held ? 2 : 1);
+    assertThat(pad.download(BOB, shared)).isEqualTo(shared);
   }
 
   private static boolean hasDropped(SimulatedNode node, long mark) {

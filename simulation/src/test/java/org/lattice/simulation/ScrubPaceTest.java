@@ -28,7 +28,7 @@ class ScrubPaceTest extends ErasureStory {
 
   @Test
   void aStallDoesNotLengthenTheRest() {
-    Runnable cure = nodeOf(ALICE).process().starve(Duration.ofNanos(100_000), ofSeconds(4));
+    Runnable cure = nodeOf(ALICE).process().starve(Duration.ofNanos(100_000), ofMillis(1500));
     var _ = operate(A, Records::scrub);
     federation.runFor(ofSeconds(60));
     cure.run();

@@ -2,6 +2,7 @@ package org.lattice.domain.erasure;
 
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
@@ -20,8 +21,12 @@ import org.lattice.domain.gather.Gathering;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.LegalHolds;
+import org.lattice.domain.ledger.Remains;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.CallProto.Kind;
@@ -31,11 +36,14 @@ import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureList;
 import org.lattice.domain.proto.RecordsProto.ErasureQuestion;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
+import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.proto.RecordsProto.ErasuresAfter;
 import org.lattice.domain.schedule.ScopedLoop;
 import org.lattice.domain.setup.Feature;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
 import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
+import org.lattice.protocol.proto.ErasureProto.ErasureState;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 import org.lattice.protocol.proto.FederationProto.Packet;
 
 /** The erasures of one shard, at any of its copies. Its callers check who is asking. */
@@ -108,7 +116,47 @@ public final class ShardErasures implements Feature {
             leadership
                 .calls()
                 .call(leadership::leaderNode, QUESTION, question.build(), PATIENCE_NANOS))
-        .exceptionallyCompose(_ -> failedFuture(new UnavailableException(unanswered)));
+        .exceptionallyCompose(_ -> failedFuture(new UnavailableException(unanswered)))
+        .thenCompose(
+            report ->
+                erasesAccount(request) && report.getRefusal() == ErasureReport.Refusal.NONE
+                    ? eraseRemains(conversation, request.getMessages().getAuthor())
+                        .thenApply(_ -> report)
+                    : completedFuture(report));
+  }
+
+  /** Whether this domain's operator erases all that one of its accounts wrote. */
+  private boolean erasesAccount(ErasureRequest request) {
+    MessageChoice choice = request.getMessages();
+    return request.getErase()
+        && !Names.isAddress(request.getBy())
+        && Names.isAddress(choice.getAuthor())
+        && Names.isAt(choice.getAuthor(), ledger.domain())
+        && choice.getIdsCount() == 0
+        && !choice.getDeleted();
+  }
+
+  /** Takes an account's {@link Remains} in a conversation, unless a hold covers that. */
+  private CompletableFuture<Void> eraseRemains(String conversation, String address) {
+    if (ledger.format() < FileRows.UPLOADERS_FORMAT
+        || !ledger.holds(conversation)
+        || ledger.conversation(conversation).isErased()
+        || !Remains.any(ledger.store(), ledger.conversation(conversation), address)) {
+      return completedFuture(null);
+    }
+    long now = ledger.keyClock().provenMillis();
+    if (ledger.erasures().state(conversation, BlankingRow.getDefaultInstance(), now)
+        == ErasureState.KEPT) {
+      return completedFuture(null);
+    }
+    if (Restores.areWithdrawing(ledger)) {
+      throw new UnavailableException("a restore may yet bring back a hold");
+    }
+    ErasureStep.Builder step = ErasureStep.newBuilder();
+    step.getRemainsBuilder().setAddress(address).setHoldsPlaced(LegalHolds.placed(ledger.store()));
+    return leadership
+        .request(Erasures.command(conversation, step))
+        .thenCompose(_ -> eraseRemains(conversation, address));
   }
 
   /** What this domain itself knows. Null unless the conversation is erased. */

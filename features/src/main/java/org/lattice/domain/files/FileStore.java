@@ -87,6 +87,11 @@ final class FileStore {
     return FileRows.due(store, id.conversation(), id.digest());
   }
 
+  /** For a file that is not here: whether it can be noted that no history names it. */
+  boolean isUnnamed(FileId id) {
+    return ledger.format() >= FileRows.UPLOADERS_FORMAT && due(id) == null;
+  }
+
   /** From the offset to the end of its chunk. */
   CompletableFuture<ByteString> read(String conversation, FileRow file, long offset) {
     if (offset >= file.getSize()) {

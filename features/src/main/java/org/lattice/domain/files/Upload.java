@@ -154,6 +154,8 @@ public final class Upload {
     requireStored(progress(written));
     byte[] key = Keys.FILE.of(terms.conversation(), digest);
     var file = FileRow.newBuilder().setUpload(number).setSize(kept.size()).setName(name(digest));
+    file.setCameUnnamed(
+        files.isUnnamed(new FileId(terms.conversation(), digest)) && terms.digest() == null);
     List<Row> rows = chunks(unwritten.size());
     rows.add(Stored.put(key, file.build().toByteString()));
     rows.add(Stored.put(endedKey(), ByteString.EMPTY));

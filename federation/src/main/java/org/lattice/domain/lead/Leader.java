@@ -243,8 +243,17 @@ public final class Leader implements Ledger.Listener {
                   command.toBuilder()
                       .setSplit(command.getSplit().toBuilder().setEpoch(epoch))
                       .build());
+      case ERASURE -> erasure(command);
       case ROWS -> rowGate.pass(command.getConversation(), () -> write(command));
       default -> term.rounds().add(command);
+    }
+  }
+
+  private void erasure(Command command) {
+    if (command.getErasure().hasRemains()) {
+      rowGate.alone(command.getConversation(), () -> term.rounds().add(command));
+    } else {
+      term.rounds().add(command);
     }
   }
 

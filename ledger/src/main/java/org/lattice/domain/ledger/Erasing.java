@@ -54,6 +54,8 @@ final class Erasing {
     if (row == null) {
       if (step.hasClose()) {
         close(step.getClose());
+      } else if (step.hasRemains()) {
+        Remains.erase(effects, step.getRemains());
       }
     } else if (step.hasHeard()) {
       ErasureStep.Heard heard = step.getHeard();
