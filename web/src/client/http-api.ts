@@ -200,10 +200,14 @@ export interface Erasure {
 }
 
 /** Which messages to erase: these, or all that meet the conditions. */
-export type MessageChoice =
+export type MessageChoice = (
   | { readonly messages: readonly number[] }
   | { readonly author: string; readonly deleted?: boolean }
-  | { readonly deleted: true };
+  | { readonly deleted: true }
+) & {
+  /** An earlier answer's `asOf`. Messages that were begun or typed into since then are left. */
+  readonly version?: number;
+};
 
 export interface MessageErasure {
   /** How many of the chosen messages are erased. */
@@ -212,6 +216,10 @@ export interface MessageErasure {
   readonly erasable: number;
   /** How many only an owner can. */
   readonly forOwners: number;
+  /** The version at which it counted. A host of 0.6.0 gives neither this nor the next. */
+  readonly asOf?: number;
+  /** How many were left, since they were typed into after the choice's `version`. */
+  readonly changed?: number;
   /** What each would do while any are erasable, and how far it has come afterwards. */
   readonly domains: Readonly<Record<string, ErasureState>>;
 }
@@ -562,6 +570,7 @@ export class HttpApi {
     if ("messages" in choice) query.set("messages", choice.messages.join());
     if ("author" in choice) query.set("author", choice.author);
     if ("deleted" in choice && choice.deleted) query.set("deleted", "1");
+    if (choice.version !== undefined) query.set("version", String(choice.version));
     return this.json(`conversations/${conversation}/erasure/messages?${query.toString()}`);
   }
 

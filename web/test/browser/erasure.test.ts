@@ -1,5 +1,8 @@
 import { expect, test } from "vitest";
-import { ALICE, BOB, saved, startConversation } from "../support/federation";
+import { RETENTION } from "../../src/client";
+import { typeAt } from "../support/documents";
+import { ALICE, BOB, join, saved, startConversation } from "../support/federation";
+import { named } from "../support/files";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
 
@@ -111,11 +114,56 @@ test("an owner says how long a conversation is kept, and the others are told", a
   const alice = await Person.arrive(ALICE, conversation.id);
   await alice.button("People: 2").click();
   await alice.page.getByText("How long it is kept").click();
-  await alice.page.getByLabel("Erase it for everyone").selectOption("30");
-  await alice.reads("How long it is kept (30 days)");
+  await alice.page.getByLabel("Erase it for everyone").focus();
+  await alice.press("ArrowDown", "ArrowDown");
+  await alice.button("Erase it after 30 days").waitFor();
   await inspectWideAndNarrow(alice, "retention");
+  expect(conversation.document?.attributes.has(RETENTION)).toBe(false);
+  await alice.button("Erase it after 30 days").click();
+  await alice.reads("How long it is kept (30 days)");
 
   const bob = await Person.arrive(BOB, conversation.id);
   await bob.button("People: 2").click();
   await bob.reads("It is erased after 30 days without a change.");
+});
+
+test("the dialog erases no more than it has counted, and asks again about the rest", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Notes"));
+  const bob = await join(BOB, conversation.id);
+  const second = bob.edit((edits) => (edits.post("One"), edits.post("Two")));
+  await saved(bob);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.sees("Notes", "One", "Two");
+  await alice.choose("Conversation actions", "Erase messages");
+  await alice.page.getByLabel("Which").selectOption(BOB);
+  await alice.reads("Everyone loses 2 messages");
+  bob.edit((edits) => {
+    typeAt(3, "!")(edits, second);
+    for (const text of ["Three", "Four"]) edits.post(text);
+  });
+  await saved(bob);
+  await alice.button("Erase").click();
+  await alice.reads("Left, since someone typed there meanwhile: 1 message.");
+  await alice.reads("Everyone loses 3 messages");
+  await expect.poll(() => named(bob)).toEqual(["Notes", "", "Two!", "Three", "Four"]);
+});
+
+test.each([
+  ["Use ", "“Use”"],
+  ["", "An empty message"],
+])("a password that was backspaced from after “%s” can be erased", async (rest, label) => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Notes"));
+  const bob = await Person.arrive(BOB, conversation.id);
+  await bob.composer.click();
+  await bob.type(`${rest}pw`);
+  await expect.poll(() => named(conversation)).toEqual(["Notes", `${rest}pw`]);
+  await bob.press("Backspace", "Backspace");
+  await expect.poll(() => named(conversation)).toEqual(["Notes", rest]);
+  await bob.choose("Conversation actions", "Erase messages");
+  await bob.reads("stay in its history");
+  await bob.page.getByLabel("Which").selectOption({ label: `${label} by ${BOB}` });
+  await bob.reads("Everyone loses 1 message");
+  await inspectWideAndNarrow(bob, "erase-shortened");
+  await bob.button("Erase").click();
+  await expect.poll(() => conversation.document?.messages[1]?.erasures).toBe(1);
 });

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import {
   type Conversation,
   type HttpApi,
@@ -55,10 +55,22 @@ function Retention({ conversation }: { conversation: Conversation }) {
   const { api, address } = useSession();
   const { id, document } = conversation;
   const [error, setError] = useState<string>();
+  const [chosen, setChosen] = useState<string>();
+  const list = useRef<HTMLSelectElement>(null);
   const days = document?.attributes.get(RETENTION) ?? "";
   if (conversation.access !== "open" || document?.participants.get(address) !== "owner")
     return days ? <p class="note">It is erased after {period(days)} without a change.</p> : null;
-  const choices = [...new Set([...PERIODS, days])].filter(Boolean).sort((a, b) => +a - +b);
+  const choices = [...new Set([...PERIODS, days, chosen ?? days])]
+    .filter(Boolean)
+    .sort((a, b) => +a - +b);
+  const wanted = chosen ?? days;
+  const save = async () => {
+    // The button is about to go.
+    list.current?.focus();
+    setError(await setControl(api, id, RETENTION, wanted));
+  };
+  // Once it is saved, the list follows others' choices again.
+  if (chosen === days) setChosen(undefined);
   return (
     <details>
       <summary>How long it is kept{days && ` (${period(days)})`}</summary>
@@ -66,10 +78,9 @@ function Retention({ conversation }: { conversation: Conversation }) {
         <label>
           Erase it for everyone, for good
           <select
-            value={days}
-            onChange={({ currentTarget }) =>
-              void setControl(api, id, RETENTION, currentTarget.value).then(setError)
-            }
+            ref={list}
+            value={wanted}
+            onChange={({ currentTarget }) => setChosen(currentTarget.value)}
           >
             <option value="">Only when someone asks</option>
             {choices.map((choice) => (
@@ -79,6 +90,13 @@ function Retention({ conversation }: { conversation: Conversation }) {
             ))}
           </select>
         </label>
+        {wanted !== days && (
+          <div class="buttons">
+            <button class={wanted ? "button danger" : "button"} onClick={() => void save()}>
+              {wanted ? `Erase it after ${period(wanted)}` : "Keep it"}
+            </button>
+          </div>
+        )}
         <p class="note">Its host’s operator may have set a shorter period.</p>
         <FormError error={error} />
       </div>
