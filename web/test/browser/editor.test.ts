@@ -155,6 +155,24 @@ test("a very long paragraph edits and copies as one", async () => {
   expect(await bob.page.evaluate(() => navigator.clipboard.readText())).toBe(edited);
 });
 
+test.each([
+  ["combining marks", "\u0301\u0316".repeat(60_000), 510],
+  ["Thai without a space", "กา".repeat(60_000), 4010],
+  ["anchors of nothing", "\ufffc".repeat(80_000), 10],
+])("a message of %s is drawn in small parts, and keeps its text", async (_, flood, mostInPart) => {
+  const conversation = await startConversation([BOB], (edits) => edits.post(`ab ${flood}`));
+  const bob = await Person.arrive(BOB, conversation.id);
+  const largest = await bob
+    .editor(0)
+    .evaluate(({ children }) =>
+      Math.max(...[...children].map((it) => it.textContent.length + it.childElementCount)),
+    );
+  expect(largest).toBeLessThanOrEqual(mostInPart);
+  await bob.point(0, "a");
+  await bob.type("-");
+  await expect.poll(() => conversation.document?.messages[0]?.text === `a-b ${flood}`).toBe(true);
+});
+
 test("typing in a program's line that ends in CR LF changes nothing else", async () => {
   const conversation = await startConversation([BOB], (edits) => edits.post("one two\r\nthree"));
   const bob = await Person.arrive(BOB, conversation.id);

@@ -190,7 +190,8 @@ export const joinWithPrevious: Command = (state, dispatch) => {
   const insideCode = line === "code" && previous && lineAttrs(previous).line === "code";
   if (!continues && !insideCode && (line || indent > 0)) return unwrapLine(state, dispatch);
   // What parts two segments is the character that ends the first.
-  const from = $from.pos - (continues ? 3 : 2);
+  const isPair = /[\udc00-\udfff]$/.test(previous?.lastChild?.text ?? "");
+  const from = $from.pos - 2 - (continues ? 1 + Number(isPair) : 0);
   if (previous) dispatch?.(state.tr.delete(from, $from.pos).scrollIntoView());
   return true;
 };

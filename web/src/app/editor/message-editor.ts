@@ -9,6 +9,7 @@ import {
 import { DecorationSet, EditorView } from "prosemirror-view";
 import {
   type Edits,
+  fileOf,
   type Item,
   type LocalDocument,
   type Message,
@@ -58,6 +59,9 @@ const LARGE_MESSAGE_ITEMS = 10_000;
 const FAR_LINES_MS = 700;
 const FAR_LINES_REST_PER_WORK = 10;
 const JUMPS = /^(Home|End|PageUp|PageDown)$/;
+
+/** Edits that cross can leave a reply a few. Each is costly to draw, and a program can write any number. */
+const MOST_ANCHORS_OF_A_REPLY = 8;
 
 /** The keys whose commands delete what is selected. */
 const DELETES = /^(Backspace|Delete|Enter)$/;
@@ -370,10 +374,14 @@ export class MessageEditor {
 
   private anchorsWithoutReply(): Item[] {
     const { message, host } = this;
-    return message.items.anchors.filter(
-      ({ attributes }) =>
-        attributes.has("reply") && !host.isReplyTo(message, Number(attributes.get("reply"))),
-    );
+    const counts = new Map<number, number>();
+    return message.items.anchors.filter(({ attributes }) => {
+      if (!attributes.has("reply")) return !fileOf(attributes);
+      const reply = Number(attributes.get("reply"));
+      const count = (counts.get(reply) ?? 0) + 1;
+      counts.set(reply, count);
+      return count > MOST_ANCHORS_OF_A_REPLY || !host.isReplyTo(message, reply);
+    });
   }
 
   private hidesOtherAnchors(): boolean {

@@ -5,9 +5,13 @@ import { lineAttrsFrom } from "./schema";
 
 /** A browser lays a paragraph out whole for each keystroke, so longer lines are shown in parts. */
 const LONG_LINE_ITEMS = 8000;
-const SEGMENT_ITEMS = { least: 500, usual: 2000, withoutSpace: 3000 };
+const SEGMENT_ITEMS = { least: 500, usual: 2000, withoutSpace: 3000, most: 4000, ofLink: 10_000 };
 /** Printable ASCII and common CJK: one UTF-16 unit each, and seldom joined to what follows. */
 const BREAKABLE = /^[!-~\u3000-\u9fff]$/;
+/** A browser's work on one letter grows with the square of its marks. No script piles up many. */
+const MARK = /^[\p{M}\p{Default_Ignorable_Code_Point}]$/u;
+
+const isMark = ({ char }: Item) => char >= "\u0300" && MARK.test(char);
 
 /** An item that an editor shows but that is not in the message. */
 export function isPhantom(item: Item): boolean {
@@ -37,7 +41,7 @@ class Line {
  * the segments of a long line, the marker is a phantom.
  */
 export class Projection {
-  /** The live anchors that `rebuild` leaves out, because their replies have gone. */
+  /** The live anchors that `rebuild` leaves out, because they stand for nothing that is there. */
   hiddenAnchors: ReadonlySet<Item> = new Set();
   private lines: Line[] = [];
   /** The items that end segments. They keep doing so, which keeps the text from jumping. */
@@ -145,10 +149,9 @@ export class Projection {
 
   private visibleAtOrBefore(item: Item | undefined): Item | undefined {
     const { items } = this.message;
-    let found = items.liveAtOrBefore(item);
-    while (found && this.hiddenAnchors.has(found))
-      found = items.before(items.visiblePositionAfter(found) - 1);
-    return found;
+    const isVisible = (it: Item) => !it.deleted && !this.hiddenAnchors.has(it);
+    const found = items.liveAtOrBefore(item);
+    return !found || isVisible(found) ? found : items.next(found, -1, isVisible);
   }
 
   private find(item: Item | undefined, skipsBreak = true): number | undefined {
@@ -197,24 +200,30 @@ export class Projection {
   private segments(line: Item[]): Item[][] {
     if (line.length < SEGMENT_ITEMS.least) return [line];
     const isBreak = (item: Item) => this.breaks.has(item);
-    if (line.length <= LONG_LINE_ITEMS && !line.some(isBreak)) return [line];
+    const isLong = line.length > LONG_LINE_ITEMS || line.some(isBreak);
+    if (!isLong && !line.some(isMark)) return [line];
     const segments: Item[][] = [];
     let segment: Item[] = [];
+    let marks = 0;
     for (const item of line) {
       const length = segment.push(item);
-      const isDue =
-        item.char === " "
-          ? length >= SEGMENT_ITEMS.usual
-          : length >= SEGMENT_ITEMS.withoutSpace &&
-            BREAKABLE.test(item.char) &&
-            !item.attributes.has("link");
+      marks = isMark(item) ? marks + 1 : 0;
+      const isDue = marks >= SEGMENT_ITEMS.least || (isLong && length >= lengthToEndAt(item));
       if (length < SEGMENT_ITEMS.least || !(isDue || isBreak(item))) continue;
       this.breaks.add(item);
       segments.push(segment);
       segment = [phantomMarker()];
+      marks = 0;
     }
     return segment.length > 1 ? [...segments, segment] : segments;
   }
+}
+
+/** The longer a segment has grown, the worse a place it takes for its end. */
+function lengthToEndAt({ char, attributes }: Item): number {
+  if (char === " ") return SEGMENT_ITEMS.usual;
+  if (attributes.has("link")) return SEGMENT_ITEMS.ofLink;
+  return BREAKABLE.test(char) ? SEGMENT_ITEMS.withoutSpace : SEGMENT_ITEMS.most;
 }
 
 function splitAtMarkers(items: readonly Item[]): Item[][] {

@@ -32,7 +32,9 @@ export function wordsOf(query: string): string[] {
 
 /** Drops what a search ignores: case, accents, Unicode forms and the anchors of inline replies. */
 export function fold(text: string): string {
+  // Putting a long run of marks in order takes very long, and they are dropped in any case.
   return text
+    .replace(/\p{M}{32,}/gu, "")
     .normalize("NFKD")
     .toLowerCase()
     .toUpperCase()
