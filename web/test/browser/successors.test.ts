@@ -7,6 +7,7 @@ import {
   credentialsOf,
   freeze,
   homeOf,
+  join,
   saved,
   startConversation,
 } from "../support/federation";
@@ -167,6 +168,31 @@ test("held text and its picture go along from another device, and can be set asi
   await expect.poll(() => named(alice)).toEqual(["Plan", "Errors: [image.png]"]);
   const aside = () => localStorage.getItem("lattice.1.aside.bob@beta.test");
   await expect.poll(() => phone.page.evaluate(aside)).toBe("[]");
+});
+
+test("what is typed after Set aside counts in the status again", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Plan"));
+  const elsewhere = await startConversation([BOB], (edits) => edits.post("Notes"));
+  const bob = await Person.arrive(BOB, elsewhere.id);
+  const phone = await join(BOB, alice.id);
+  freeze(homeOf(ALICE).pids);
+  phone.edit((edits) => edits.post("First"));
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.button("Set aside").click();
+  await bob.page.goto(`/#/${elsewhere.id}`);
+  await bob.sees("Notes");
+  await bob.hasStatus("Saved");
+  const extents = () => localStorage.getItem("lattice.1.aside.bob@beta.test.extents");
+  await expect.poll(() => bob.page.evaluate(extents)).toContain(alice.id);
+
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.sees("Plan");
+  await bob.point(0, "Plan");
+  await bob.type(" B");
+  await bob.button("Set aside").waitFor();
+  await bob.page.goto(`/#/${elsewhere.id}`);
+  await bob.sees("Notes");
+  await bob.hasStatus("Held by your server");
 });
 
 test("a mistyped address that is corrected in the dialog leaves no unsaved text", async () => {

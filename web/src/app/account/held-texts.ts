@@ -8,6 +8,8 @@ import { PATIENCE_MS } from "./typing-status";
 /** The server does not announce every answer, as when the account has left that conversation. */
 const RECHECK_MS = 10_000;
 
+type Extent = Readonly<Record<number, number>>;
+
 /** What the account's server holds for absent hosts, of edits that were not made in this tab. */
 export class HeldTexts {
   readonly all = computed(() =>
@@ -32,6 +34,7 @@ export class HeldTexts {
   private readonly ownWriters = signal<ReadonlySet<number>>(new Set());
   /** The last delta of each item in the answer before. Undefined until the first. */
   private numbers: ReadonlyMap<string, number> | undefined;
+  private ownAside = "[]";
   private pages = 1;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private readonly throttle = new Throttle(PATIENCE_MS, () => this.load());
@@ -43,14 +46,20 @@ export class HeldTexts {
     private readonly refused: RefusedTexts,
     private readonly client: Client,
   ) {
-    this.stop = client.saveChanges.subscribe(() => this.noteOwnWriters());
+    this.stop = client.saveChanges.subscribe(() => {
+      this.noteOwnWriters();
+      this.noteOwnAside();
+    });
     addEventListener("storage", this.loadAside);
     this.loadAside();
   }
 
-  /** It lasts until nothing is held there. */
+  /** It lasts until nothing is held there, or more than is now. */
   setAside(conversation: string): void {
-    this.storeAside([...this.aside.peek(), conversation]);
+    const extents = this.asideExtents();
+    extents.delete(conversation);
+    this.storeAside([...this.aside.peek(), conversation], extents);
+    this.refresh();
   }
 
   refresh(): void {
@@ -92,9 +101,39 @@ export class HeldTexts {
       this.aside.value = JSON.parse(localStorage.getItem(this.asideKey) ?? "[]") as string[];
   };
 
-  private storeAside(conversations: readonly string[]): void {
+  /** By conversation and writer, the last delta that was set aside. A page of 0.6.0 stored none. */
+  private asideExtents(): Map<string, Extent> {
+    const stored = localStorage.getItem(`${this.asideKey}.extents`);
+    return new Map(JSON.parse(stored ?? "[]") as [string, Extent][]);
+  }
+
+  private reviewAside(ids: readonly string[], listed: readonly HeldText[], isAll: boolean): void {
+    const extents = this.asideExtents();
+    const ended = ids.filter((id) => {
+      const held = listed.filter(({ conversation }) => conversation === id);
+      if (held.length === 0) return isAll;
+      const extent = extents.get(id) ?? Object.fromEntries(held.map((it) => [it.writer, it.last]));
+      extents.set(id, extent);
+      return held.some(({ writer, last }) => last > (extent[writer] ?? 0));
+    });
+    for (const id of ended) extents.delete(id);
+    const rest = this.aside.peek().filter((id) => !ended.includes(id));
+    this.storeAside(rest, extents);
+  }
+
+  /** This tab's own edits bring no news when they are saved, and late news when they are held. */
+  private noteOwnAside(): void {
+    if (this.aside.peek().length === 0) return;
+    const waits = this.client.waits().filter((it) => this.aside.peek().includes(it.conversation));
+    const ownAside = JSON.stringify(waits);
+    if (ownAside !== this.ownAside) this.refresh();
+    this.ownAside = ownAside;
+  }
+
+  private storeAside(conversations: readonly string[], extents: Map<string, Extent>): void {
     this.aside.value = conversations;
     try {
+      localStorage.setItem(`${this.asideKey}.extents`, JSON.stringify([...extents]));
       localStorage.setItem(this.asideKey, JSON.stringify(conversations));
     } catch {
       // Storage is full, so it holds only in this tab.
@@ -128,8 +167,7 @@ export class HeldTexts {
       listed.push(...page.held);
       after = page.next;
     }
-    const ended = wereAside.filter((id) => !after && !listed.some((it) => it.conversation === id));
-    if (ended.length > 0) this.storeAside(this.aside.peek().filter((id) => !ended.includes(id)));
+    if (wereAside.length > 0) this.reviewAside(wereAside, listed, !after);
     const others = listed.filter(({ writer }) => !this.ownWriters.peek().has(writer));
     const before = this.numbers;
     // Every keystroke is held for a moment, so an edit counts once it has been seen to wait.
