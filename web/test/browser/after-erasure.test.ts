@@ -1,11 +1,12 @@
 // Nothing that a page has derived from a text outlasts that text's erasure.
 import { expect, test } from "vitest";
+import { MOST_FOLLOWED_PEOPLE } from "../../src/app/conversation/crowds";
 import type { Conversation } from "../../src/client";
-import { BOB, erase, join, saved } from "../support/federation";
+import { ALICE, apiOf, BOB, erase, join, saved, startConversation } from "../support/federation";
 import { named } from "../support/files";
 import { doze, setHidden } from "../support/hiding";
 import { neighbours } from "../support/neighbours";
-import type { Person } from "../support/person";
+import { Person } from "../support/person";
 
 /** More than a server sends one by one to a page that resumes. */
 const LEAP_VERSIONS = 300;
@@ -57,4 +58,64 @@ test.each([
   await setHidden(bob, false);
   await expect.poll(() => bob.page.title()).toContain("Leapt");
   expect(await bobUndoes(bob, alice)).toBe(expected);
+});
+
+test("an open playback loses an erased message, and then the conversation", async () => {
+  const { alice, bob } = await neighbours("Notes");
+  const secret = alice.edit((edits) => edits.post("hunter2"));
+  await bob.sees("Notes", "hunter2");
+  await bob.page.goto("/favicon.svg");
+  await bob.page.goto(`/#/${alice.id}?history`);
+  await bob.reads("Back to live");
+  await bob.sees("Notes", "hunter2");
+  await erase(alice, secret.id);
+  await bob.sees("Notes");
+  await (await apiOf(ALICE)).erase(alice.id);
+  await bob.reads("This conversation has been erased");
+  expect(await bob.texts()).toEqual([]);
+});
+
+test.each(["deleted", "erased"])("the open conversation's entry loses what is %s", async (how) => {
+  const alice = await startConversation([BOB], (edits) => {
+    for (let i = 0; i < MOST_FOLLOWED_PEOPLE; i++)
+      edits.setParticipant(`u${i}@gamma.test`, "reader");
+    for (const text of ["Notes", "hunter2"]) edits.post(text);
+  });
+  const secret = alice.document?.messages[1] ?? expect.unreachable();
+  const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+  const entry = bob.page.locator(`nav a[href="#/${alice.id}"]`);
+  await entry.getByText("hunter2").waitFor();
+  bob.hearsNews = false;
+  if (how === "erased") await erase(alice, secret.id);
+  else alice.edit((edits) => edits.deleteMessage(secret));
+  await entry.getByText("Notes").waitFor();
+});
+
+test("an erasure leaves unread what has not been on the screen", async () => {
+  const alice = await startConversation([BOB], (edits) => edits.post("Hello"));
+  const [api, readVersion] = [await apiOf(BOB), (await join(BOB, alice.id)).version];
+  await api.markRead(alice.id, readVersion);
+  const bob = await Person.arrive(BOB);
+  const secret = alice.edit((edits) => {
+    for (let i = 0; i < 60; i++) edits.post(`Note ${i}\nwith a second line`);
+    return edits.post("hunter2");
+  });
+  await saved(alice);
+  await erase(alice, secret.id);
+  const mark = alice.version;
+  await expect.poll(async () => (await api.entry(alice.id)).version).toBeGreaterThanOrEqual(mark);
+  // Otherwise a scrub might end the time in which the earlier changes cannot be read.
+  await bob.page.route(/\/participants$/, async (route) => {
+    const json = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...json, history: { from: mark, shared: false } } });
+  });
+  await bob.page.route(/\/changes\?/, (route) =>
+    Number(new URL(route.request().url()).searchParams.get("after")) < mark
+      ? route.fulfill({ status: 403, json: { code: "history_hidden" } })
+      : route.continue(),
+  );
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.hasInView("Note 0");
+  await bob.page.locator(".news").waitFor();
+  expect((await api.entry(alice.id)).readVersion).toBe(readVersion);
 });

@@ -1,9 +1,9 @@
 // A tab that stays hidden gets no updates, so its document is no guide to what it may do unasked.
 import { expect, test } from "vitest";
 import { typeAt } from "../support/documents";
-import { erase, saved } from "../support/federation";
+import { BOB, erase, join, saved } from "../support/federation";
 import { attachNamed, holdUploads, keptFiles, named } from "../support/files";
-import { doze } from "../support/hiding";
+import { doze, setHidden } from "../support/hiding";
 import { neighbours } from "../support/neighbours";
 
 test("a hidden tab that is closed leaves its empty message, which someone has filled", async () => {
@@ -51,4 +51,44 @@ test("a hidden tab puts a closed tab's file among the words that it has missed",
   await expect.poll(() => keptFiles(bob)).toBe(1);
   await bob.page.close();
   await expect.poll(() => named(alice)).toEqual(["Hello. The log: [a] since noon"]);
+});
+
+test("a tab that was hidden during a removal and a return shows the conversation", async () => {
+  const { alice, bob } = await neighbours("Hello");
+  await doze(bob, alice);
+  const entry = bob.page.locator(`nav a[href="#/${alice.id}"]`);
+  alice.edit((edits) => edits.removeParticipant(BOB));
+  await entry.waitFor({ state: "detached" });
+  const mistake = alice.edit((edits) => edits.post("Oops"));
+  await saved(alice);
+  alice.edit((edits) => edits.deleteMessage(mistake));
+  await saved(alice);
+  alice.edit((edits) => edits.setParticipant(BOB, "editor"));
+  await entry.waitFor();
+  bob.hearsNews = false;
+  await setHidden(bob, false);
+  alice.edit((edits) => edits.post("Welcome back"));
+  await bob.sees("Hello", "Welcome back");
+});
+
+test("typing goes on in its place when a group has replaced its person meanwhile", async () => {
+  const { alice, bob, message } = await neighbours("Notes; end");
+  alice.edit((edits) => edits.delete(message, message.items.slice(5, 6)));
+  await bob.sees("Notes end");
+  await bob.point(0, "Notes");
+  await doze(bob, alice);
+  alice.edit((edits) => edits.setAttribute("rules-wanted", "2"));
+  await expect.poll(() => alice.document?.level).toBe(2);
+  const home = await join(BOB, alice.id);
+  home.edit((edits) => edits.setParticipant("_all@beta.test", "editor"));
+  await saved(home);
+  await expect.poll(() => alice.document?.lists("_all@beta.test")).toBe(true);
+  alice.edit((edits) => edits.removeParticipant(BOB));
+  await expect.poll(() => home.document?.lists(BOB)).toBe(false);
+  bob.hearsNews = false;
+  await setHidden(bob, false);
+  await bob.page.keyboard.type(" for the", { delay: 30 });
+  await bob.button("People: 2").waitFor();
+  await bob.type(" day");
+  await expect.poll(() => named(alice)).toEqual(["Notes for the day end"]);
 });

@@ -1,12 +1,12 @@
-import { useCallback, useEffect, useLayoutEffect, useMemo, useRef } from "preact/hooks";
+import { useCallback, useLayoutEffect, useMemo, useRef } from "preact/hooks";
 import type { Access, Conversation } from "../../client";
 import { useNames } from "../account/names";
-import { type Session, useSession } from "../account/session";
+import { useSession } from "../account/session";
 import { openTitle } from "../shell/page-title";
 import { route as place, type Route } from "../shell/route";
 import { titleOf } from "../ui/names";
 import { useDozing } from "./dozing";
-import { ErasureReport } from "./erasure";
+import { ERASED, ErasureReport } from "./erasure";
 import { BackLink, Banners, Header } from "./header";
 import { MessageList } from "./message-list";
 import { useMarkRead, usePrivateReplies, useSignposts, useStartingPoint } from "./reading";
@@ -17,7 +17,7 @@ import { useChanges, useLive } from "./use-changes";
 
 const ABSENCES: Partial<Record<Access, string>> = {
   loading: "Opening…",
-  erased: "This conversation has been erased.",
+  erased: ERASED,
   outdated: "This conversation needs a newer version of this page. Reload it.",
   notFound:
     "This conversation does not exist, or you are not in it. If someone adds you, it opens here.",
@@ -49,9 +49,8 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
     conversation.reopen();
     return () => {
       unsubscribe();
-      openTitle.value = undefined;
       // After the rows have gone, because leaving an empty message deletes it.
-      queueMicrotask(() => leaveAfterPlayback(session, conversation));
+      queueMicrotask(() => isPlayedBack(id) || session.leave(conversation));
     };
   }, [conversation]);
 
@@ -71,11 +70,8 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
 }
 
 /** It stays open during its playback, so that undo goes on afterwards. */
-function leaveAfterPlayback(session: Session, conversation: Conversation): void {
-  const isHere = () => place.peek().conversation === conversation.id;
-  if (!isHere() || !place.peek().history) session.leave(conversation);
-  else
-    addEventListener("hashchange", () => isHere() || session.leave(conversation), { once: true });
+function isPlayedBack(id: string): boolean {
+  return place.peek().conversation === id && place.peek().history === true;
 }
 
 function OpenConversation({
@@ -89,7 +85,10 @@ function OpenConversation({
 }) {
   useLive(conversation);
   const title = titleOf(stage.document.attributes.get("title"));
-  useEffect(() => void (openTitle.value = title), [title]);
+  useLayoutEffect(() => {
+    openTitle.value = title;
+    return () => (openTitle.value = undefined);
+  }, [title]);
   useStartingPoint(stage, conversation, route);
   useLayoutEffect(() => stage.resumeTyping(), [stage]);
   useSignposts(stage, conversation);

@@ -7,6 +7,7 @@ import { describe, isUnanswered } from "../ui/explanations";
 import { toast } from "../ui/toasts";
 
 export const REFRESH_MS = 5000;
+export const ERASED = "This conversation has been erased.";
 const CONFIRMATION = "erase";
 
 const STATES: Readonly<Record<ErasureState, string>> = {

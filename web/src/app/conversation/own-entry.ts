@@ -11,7 +11,7 @@ const SNIPPET_LENGTH = 160;
 export function followEntry(session: Session, conversation: Conversation): () => void {
   const { inbox, inboxPace, held } = session;
   const { id } = conversation;
-  let { version } = conversation;
+  let { version, otherDeletions } = conversation;
   let people = conversation.document?.participants;
   // A creator has the attribute before the server does.
   let parent =
@@ -28,7 +28,9 @@ export function followEntry(session: Session, conversation: Conversation): () =>
     // Whether it is a private reply is the server's word.
     const hasNewParent = document.attributes.get("parent") !== parent;
     if (conversation.saveState === "saved") parent = document.attributes.get("parent");
-    ({ version } = conversation);
+    // The snippet may be of another message than the one that was typed in.
+    const mayHaveLostWords = !snippet && conversation.otherDeletions !== otherDeletions;
+    ({ version, otherDeletions } = conversation);
     people = document.participants;
     held.noteChange(id);
     if (changedMs > 0)
@@ -36,7 +38,12 @@ export function followEntry(session: Session, conversation: Conversation): () =>
     // Only the server knows which message stands in for one without words.
     const isUnknown = changedMs === 0 || (snippet === "" && typedIn !== wordless);
     wordless = snippet === "" ? typedIn : undefined;
-    if (isUnknown || hasNewParent || (havePeopleChanged && !isCrowded(conversation)))
+    if (
+      isUnknown ||
+      mayHaveLostWords ||
+      hasNewParent ||
+      (havePeopleChanged && !isCrowded(conversation))
+    )
       inbox.reload(id);
     return Promise.resolve();
   });

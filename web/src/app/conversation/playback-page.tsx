@@ -1,11 +1,14 @@
 import { Pause, Play, StepBack, StepForward } from "lucide-preact";
 import { useEffect, useLayoutEffect, useMemo, useState } from "preact/hooks";
+import type { Conversation } from "../../client";
 import { useNames } from "../account/names";
 import { useSession } from "../account/session";
-import { hrefOf } from "../shell/route";
+import { hrefOf, route } from "../shell/route";
 import { Address, Avatar, IconButton } from "../ui/controls";
 import { titleOf } from "../ui/names";
 import { fullTime } from "../ui/times";
+import { useDozing } from "./dozing";
+import { ERASED } from "./erasure";
 import { MessageList } from "./message-list";
 import { describeChange, Playback } from "./playback";
 import { Stage } from "./stage";
@@ -14,7 +17,32 @@ const TICK_MS = 50;
 /** Long histories go faster, so that any plays in this many ticks. */
 const MAX_TICKS = 600;
 
+/** It keeps the conversation open, and begins afresh whenever text may have been erased. */
 export function PlaybackPage({ id }: { id: string }) {
+  const session = useSession();
+  const conversation = useMemo(() => session.open(id), [id]);
+  const [starts, setStarts] = useState(0);
+  useDozing(conversation);
+  useLayoutEffect(() => {
+    const stateOf = ({ access, document }: Conversation) => [access, document, document?.erasures];
+    let shown = stateOf(conversation);
+    const unsubscribe = conversation.changes.subscribe(() => {
+      const state = stateOf(conversation);
+      if (state.some((it, i) => it !== shown[i])) setStarts((count) => count + 1);
+      shown = state;
+    });
+    return () => {
+      unsubscribe();
+      if (route.peek().conversation !== id) session.leave(conversation);
+    };
+  }, [conversation]);
+
+  if (conversation.access === "loading") return <p class="empty late">Opening…</p>;
+  if (conversation.access === "erased") return <p class="empty">{ERASED}</p>;
+  return <History key={starts} id={id} />;
+}
+
+function History({ id }: { id: string }) {
   const session = useSession();
   useNames(session.api, id);
   const playback = useMemo(() => new Playback(), [id]);

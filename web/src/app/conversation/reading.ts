@@ -7,11 +7,12 @@ import { parseParent, type Route } from "../shell/route";
 import { Backoff, RETRY_GAPS } from "../ui/backoff";
 import { isPassing } from "../ui/explanations";
 import { Throttle } from "../ui/throttle";
+import { plainText } from "./outline";
 import { followEntry } from "./own-entry";
 import { ReadMark } from "./read-mark";
 import { bestMatches } from "./signposts";
 import type { Stage } from "./stage";
-import { editedByOthers, type Found } from "./unread";
+import { editedByOthers, type Found, withHiddenNews } from "./unread";
 
 const LOOK_GAP_MS = 500;
 const PRIVATE_REPLIES_GAP_MS = 1000;
@@ -106,12 +107,15 @@ function lastToCall({ document, author }: Stage): number | undefined {
   )?.id;
 }
 
-/** A read mark may be from before the reader was last added. */
+/** A read mark may be from before an erasure, or from before the reader was last added. */
 function newsAfter({ session: { api, address }, document }: Stage, id: string, version: number) {
   const reading = { conversation: id, reader: address, messages: document.messages };
   return editedByOthers(api, reading, version).catch(async (error: unknown) => {
     if (!(error instanceof HttpError) || error.status !== 403) throw error;
-    return editedByOthers(api, reading, await api.firstVersion(id));
+    const [first, { unread }] = await Promise.all([api.firstVersion(id), api.entry(id)]);
+    const known = await editedByOthers(api, reading, first);
+    const present = document.messages.filter((message) => plainText(message) !== "");
+    return withHiddenNews(known, { ...reading, messages: present }, version, unread);
   });
 }
 

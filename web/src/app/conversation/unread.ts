@@ -64,11 +64,37 @@ export async function editedByOthers(
     }
     if (!page.more) return { news, places, calls };
   }
-  for (const { id, author, editors, timeMs, changedMs } of messages) {
-    const isOthers = author !== reader || editors.length > 0;
-    if (isOthers && Math.max(timeMs, changedMs) >= untilMs && !news.has(id)) news.set(id, version);
-  }
+  for (const id of changedSince(untilMs, reader, messages))
+    if (!news.has(id)) news.set(id, version);
   return { news, places, guessedFrom: version };
+}
+
+/**
+ * Adds what came after a version whose changes cannot be read. The server says only how many messages
+ * have `unread` text. None of that is older than the last so many messages that others began.
+ */
+export function withHiddenNews(
+  found: Found,
+  { reader, messages }: Reading,
+  after: number,
+  unread: number,
+): Found {
+  if (unread === 0) return found;
+  const sinceMs = messages.filter(({ author }) => author !== reader).at(-unread)?.timeMs ?? 0;
+  const [news, places, calls] = [new Map(found.news), new Map(found.places), new Map(found.calls)];
+  for (const id of changedSince(sinceMs, reader, messages)) {
+    news.set(id, after);
+    places.delete(id);
+    calls.delete(id);
+  }
+  return { ...found, news, places, calls };
+}
+
+function changedSince(sinceMs: number, reader: string, messages: Reading["messages"]): number[] {
+  return messages
+    .filter(({ author, editors }) => author !== reader || editors.length > 0)
+    .filter(({ timeMs, changedMs }) => Math.max(timeMs, changedMs) >= sinceMs)
+    .map(({ id }) => id);
 }
 
 function callsIn(steps: readonly Step[], reader: string): number[] {

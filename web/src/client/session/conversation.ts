@@ -12,7 +12,7 @@ import { EarlierWriters } from "./earlier-writers";
 import { type Announcer, Listeners } from "./listeners";
 import type { Backlog, Outbox, Refusal, SaveState } from "./outbox";
 import { OwnCursor } from "./own-cursor";
-import { type Place, placeIn, Presence, samePlace } from "./presence";
+import { type Place, placeIn, placeInSnapshot, Presence, samePlace } from "./presence";
 import { invitation, roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
@@ -63,9 +63,11 @@ export class Conversation {
   document: LocalDocument | undefined;
   /** The last version of the host's that the document holds. */
   head: Head = { version: 0, hash: new Uint8Array() };
-  /** Of the changes that have come since it opened: the time of the last, and the last message typed in. */
+  /** Of the changes that have come since it opened or leapt: the time of the last, and the last message typed in. */
   changedMs = 0;
   typedIn: number | undefined;
+  /** Grows when text is deleted from any other message than that. */
+  otherDeletions = 0;
   /** Where the cursor belongs in a document that a refusal has made. */
   interruptedAt: Place | undefined;
   /** Whether the server's last answer was a removal. It lasts while `reopen` asks again. */
@@ -80,6 +82,13 @@ export class Conversation {
   private leapFor: number | undefined;
   /** Whether the latest Open has brought a status. If its answer comes first, the host is live. */
   private hasStatus = false;
+  /** Whether the latest Open resumes a document, and has yet to be answered. */
+  private isResuming = false;
+  /**
+   * Set while the server will not resume the document, as after a removal and a return. It takes edits
+   * until a snapshot has them all. `number` is the writer's last, if all were saved when that was asked for.
+   */
+  private stranded: { readonly number: number | undefined } | undefined;
   /** Set while an earlier writer's delta has yet to create it, so that it would not be found. */
   private awaitsCreation = false;
   /** Set during `edit`. */
@@ -330,6 +339,7 @@ export class Conversation {
 
   backlogChanged(): void {
     if (this.awaitsCreation) this.sendOpen();
+    if (this.stranded && !this.snapshotFor && !this.hasBacklog) this.askToRejoin();
   }
 
   /** The outbox has been given an earlier writer's deltas for this conversation. */
@@ -350,7 +360,8 @@ export class Conversation {
 
   /** Whether this document's writer is that one, and has yet to get back a delta before the number. */
   awaitsBefore(writer: number, number: number): boolean {
-    return this.access === "open" && writer === this.writer.id && this.writer.awaitsBefore(number);
+    const getsUpdates = this.access === "open" && !this.stranded;
+    return getsUpdates && writer === this.writer.id && this.writer.awaitsBefore(number);
   }
 
   receiveSnapshot(snapshot: wire.Snapshot): void {
@@ -359,6 +370,13 @@ export class Conversation {
     if (!snapshotFor) return;
     this.snapshotFor = undefined;
     this.receiveResumed();
+    const { stranded, place } = this;
+    if (stranded && stranded.number !== this.writer.lastNumber) {
+      this.parts.subscriptions.close(this.id);
+      this.backlogChanged();
+      return;
+    }
+    if (stranded) this.giveUpDocument();
     if (this.access === "loading") earlierWriters.forgetSaved();
     // A snapshot holds all that was saved before it was asked for, or answered ahead of it.
     for (const { writer, submissions } of this.earlierBacklogs()) {
@@ -376,10 +394,12 @@ export class Conversation {
     }
     loadAuthorships(document, authorships);
     this.head = { version: Number(version), hash: hash.slice() };
+    if (stranded && place) this.interruptedAt = placeInSnapshot(document, place);
     if (!this.takeOver(document)) this.show(document);
   }
 
   receiveResumed(): void {
+    this.isResuming = false;
     if (this.hasStatus) return;
     this.host = { state: "live" };
     this.vouched = [];
@@ -439,6 +459,8 @@ export class Conversation {
       return;
     }
     this.head = { version: Number(version), hash: hash.slice() };
+    this.changedMs = 0;
+    this.typedIn = undefined;
     this.earlierWriters.forgetSaved();
     this.takeOver();
   }
@@ -494,6 +516,10 @@ export class Conversation {
       this.reload();
       return;
     }
+    if (cause === wire.Closed_Cause.REMOVED && this.isResuming) {
+      this.askToRejoin();
+      return;
+    }
     this.stop();
     if (cause === wire.Closed_Cause.TOO_MANY) this.access = "tooMany";
     else if (cause === wire.Closed_Cause.OUTDATED) this.access = "outdated";
@@ -536,6 +562,8 @@ export class Conversation {
     this.snapshotFor = undefined;
     this.leapFor = request.writer === undefined ? undefined : Number(request.writer);
     this.hasStatus = false;
+    this.isResuming = request.hash !== undefined;
+    this.stranded = undefined;
     this.presence.doubt();
     this.parts.subscriptions.open({
       ...request,
@@ -557,6 +585,15 @@ export class Conversation {
     this.snapshotFor = this.earlierBacklogs().map(({ writer }) => writer);
   }
 
+  private askToRejoin(): void {
+    this.askForSnapshot();
+    this.stranded = { number: this.hasBacklog ? undefined : this.writer.lastNumber };
+  }
+
+  private get hasBacklog(): boolean {
+    return this.parts.outbox.of(this.id).some(({ writer }) => writer === this.writer.id);
+  }
+
   private earlierBacklogs(): Readonly<Backlog>[] {
     return this.parts.outbox
       .of(this.id)
@@ -566,9 +603,12 @@ export class Conversation {
   private apply(document: LocalDocument, change: Change, byVersion: number): void {
     const mine = change.author === this.parts.address;
     this.changedMs = change.timeMs;
-    for (const op of change.ops)
-      if (op.kind === "edit" && op.steps.some(({ kind }) => kind === "insert"))
-        this.typedIn = op.message;
+    for (const op of change.ops) {
+      if (op.kind !== "edit") continue;
+      if (op.steps.some(({ kind }) => kind === "insert")) this.typedIn = op.message;
+      else if (op.message !== this.typedIn && op.steps.some(({ kind }) => kind === "delete"))
+        this.otherDeletions++;
+    }
     if (mine) this.parts.outbox.cameBack(change.writer, change.number);
     if (mine && change.writer === this.writer.id) {
       document.confirm(this.writer.confirm(change.number), change.timeMs);
@@ -649,13 +689,18 @@ export class Conversation {
   }
 
   private reload(): void {
-    this.stop();
-    this.writer = new Writer(this.id, this.parts.address);
-    this.access = "loading";
+    this.giveUpDocument();
     this.sendOpen();
   }
 
+  private giveUpDocument(): void {
+    this.stop();
+    this.writer = new Writer(this.id, this.parts.address);
+    this.access = "loading";
+  }
+
   private stop(): void {
+    this.stranded = undefined;
     this.takeover = undefined;
     this.snapshotFor = undefined;
     this.isPaused = false;

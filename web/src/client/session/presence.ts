@@ -153,6 +153,18 @@ export function placeIn(copy: LocalDocument, { message, anchor, head }: Place): 
   return target && { message: target, anchor: itemFor(anchor), head: itemFor(head) };
 }
 
+/** The same place in a later snapshot, if nobody else has typed in its message. Items never move. */
+export function placeInSnapshot(
+  snapshot: LocalDocument,
+  { message, anchor, head }: Place,
+): Place | undefined {
+  const target = snapshot.message(message.id);
+  if (target?.items.size !== message.items.size) return undefined;
+  const itemFor = (item: Item | undefined) =>
+    target.items.beforeSaved(message.items.positionAfter(item));
+  return { message: target, anchor: itemFor(anchor), head: itemFor(head) };
+}
+
 export function samePlace(a: Place | undefined, b: Place | undefined): boolean {
   return a?.message === b?.message && a?.anchor === b?.anchor && a?.head === b?.head;
 }

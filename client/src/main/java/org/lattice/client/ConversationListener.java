@@ -9,8 +9,9 @@ public interface ConversationListener extends WriterListener {
   ConversationListener NONE = new ConversationListener() {};
 
   /**
-   * The document has been loaded and can be edited. This happens again after a refusal, with a new
-   * document and a new writer. It does not happen when a conversation is created.
+   * The document has been loaded and can be edited. This happens again, with a new document and a
+   * new writer, after a refusal, and if the account was removed and let in again while it was away.
+   * It does not happen when a conversation is created.
    */
   default void loaded(OpenConversation conversation) {}
 

@@ -30,8 +30,8 @@ import org.lattice.protocol.proto.ClientProto.Status;
 
 /**
  * A conversation that a client has open: its document, kept up to date, and one writer. It is
- * <em>loading</em> until a snapshot arrives and again after a refusal, then <em>editable</em>,
- * connected or not, and finally <em>closed</em> by either side.
+ * <em>loading</em> until a snapshot arrives and again after a refusal or a return, then
+ * <em>editable</em>, connected or not, and finally <em>closed</em> by either side.
  */
 public final class OpenConversation {
   private enum State {
@@ -47,6 +47,12 @@ public final class OpenConversation {
 
   /** Whether the latest Open has brought a status. If its answer comes first, the host is live. */
   private boolean hasStatus;
+
+  /** Whether the latest Open resumes the document, and has yet to be answered. */
+  private boolean resuming;
+
+  /** Whether the server would not resume the document, so that a snapshot is to replace it. */
+  private boolean stranded;
 
   /** Set during {@link #edit}. */
   private @Nullable Editor editing;
@@ -284,6 +290,7 @@ public final class OpenConversation {
       return;
     }
     hasStatus = false;
+    resuming = isEditable();
     Open.Builder open = Open.newBuilder().setConversation(id);
     if (isEditable()) {
       open.setVersion(version).setHash(hash).setCreate(version == 0);
@@ -318,7 +325,9 @@ public final class OpenConversation {
   }
 
   void receive(ServerMessage message) throws ProtocolViolation {
-    if (message.hasClosed()) {
+    if (resuming && message.getClosed().getCause() == Closed.Cause.REMOVED) {
+      rejoin(message.getClosed());
+    } else if (message.hasClosed()) {
       closed(message.getClosed().getCause());
     } else if (message.hasSnapshot()) {
       load(message.getSnapshot());
@@ -334,6 +343,18 @@ public final class OpenConversation {
     } else if (isEditable() && message.hasCursors()) {
       presence().receive(message.getCursors());
     }
+  }
+
+  /** The account may have been added again since, or still take part through a group. */
+  private void rejoin(Closed closed) {
+    if (closed.getErased()) {
+      closed(closed.getCause());
+      return;
+    }
+    stranded = true;
+    client.sendDeltas(writer);
+    dropPresence();
+    startLoading(Math.max(version, writer.savedVersion()));
   }
 
   private void askForParticipants() {
@@ -374,7 +395,8 @@ public final class OpenConversation {
     } catch (MalformedException e) {
       throw new ProtocolViolation(id + ": " + e.getMessage());
     }
-    if (writer.isRefused()) {
+    if (writer.isRefused() || stranded) {
+      stranded = false;
       writer = newWriter(client, id, listener);
     }
     version = snapshot.getVersion();
@@ -474,6 +496,7 @@ public final class OpenConversation {
 
   /** Every subscription starts live, and the server speaks only when that changes. */
   private void answered() {
+    resuming = false;
     if (!hasStatus) {
       setStatus(Status.getDefaultInstance());
     }

@@ -20,9 +20,11 @@ import org.lattice.domain.inbox.InboxQuery;
 import org.lattice.domain.news.Notice;
 import org.lattice.domain.program.DeniedException;
 import org.lattice.domain.program.Inbox;
+import org.lattice.domain.program.OwnersErasure;
 import org.lattice.protocol.proto.ClientProto.Cursor;
 import org.lattice.protocol.proto.ClientProto.InboxNews;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
+import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** Bob's page takes news that says what has happened, and sets its pace. */
 class InboxNewsTest extends CallStory {
@@ -74,6 +76,16 @@ class InboxNewsTest extends CallStory {
     }
 
     assertThat(heard).extracting(InboxNews::getPersonal).containsExactly(false, true, true);
+  }
+
+  @Test
+  void anErasureIsToldAllTheSame() {
+    typeFor(alice, 1);
+    MessageChoice choice = MessageChoice.newBuilder().addIds(User.FIRST_MESSAGE).build();
+    var _ = await(new OwnersErasure(nodeOf(ALICE).domain(), ALICE, PAD).messages(choice, true));
+    federation.runFor(ofSeconds(4));
+
+    assertThat(heard).filteredOn(InboxNews::getPersonal).hasSize(1);
   }
 
   @Test

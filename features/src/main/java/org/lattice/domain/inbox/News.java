@@ -208,6 +208,10 @@ public final class News implements Ledger.Listener {
       copy.news = found;
       note(found);
     }
+    // Inboxes show a text's start, also those that have stopped asking for its changes.
+    if (copy.erasureMark() > segment.after() && copy.erasureMark() <= segment.end()) {
+      note(copy.id(), null, Notice.PERSONAL);
+    }
     if (segment.outline().mentions()) {
       segment.entries().forEach(entry -> noteMentions(copy, entry.delta().ops()));
     }
