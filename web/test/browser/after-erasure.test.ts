@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { MOST_FOLLOWED_PEOPLE } from "../../src/app/conversation/crowds";
 import type { Conversation } from "../../src/client";
 import { ALICE, apiOf, BOB, erase, join, saved, startConversation } from "../support/federation";
-import { named } from "../support/files";
+import { attach, named } from "../support/files";
 import { doze, setHidden } from "../support/hiding";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
@@ -118,4 +118,21 @@ test("an erasure leaves unread what has not been on the screen", async () => {
   await bob.hasInView("Note 0");
   await bob.page.locator(".news").waitFor();
   expect((await api.entry(alice.id)).readVersion).toBe(readVersion);
+});
+
+test("a file that was cut from a message is not pasted once that is erased", async () => {
+  const { alice, bob, message } = await neighbours("hunter2");
+  await bob.point(0, "hunter2");
+  await attach(bob, { name: "a", mimeType: "text/plain", buffer: Buffer.from("a") });
+  await expect.poll(() => named(alice)).toEqual(["hunter2[a]"]);
+  await bob.press("Shift+ArrowLeft", "Control+x");
+  await expect.poll(() => named(alice)).toEqual(["hunter2"]);
+  await erase(alice, message.id);
+  await bob.sees("");
+  await bob.composer.click();
+  await bob.type("See ");
+  await bob.press("Control+v");
+  await bob.type("this");
+  await expect.poll(() => named(alice)).toEqual(["", "See this"]);
+  await bob.reads("Files that were erased with their message are left out");
 });

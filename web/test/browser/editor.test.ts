@@ -229,6 +229,12 @@ test("typing that runs on after losing the right to edit starts no shortcut", as
 
   await bob.holdClock(3000);
   await bob.type("c");
+  await bob.page.locator(".refused").getByText("ccc", { exact: true }).waitFor();
+  expect(await bob.page.getByRole("dialog").count()).toBe(0);
+
+  await bob.press("Escape");
+  await bob.holdClock(3000);
+  await bob.type("c");
   await bob.page.getByRole("dialog").waitFor();
 });
 

@@ -1,6 +1,12 @@
 import { expect, test } from "vitest";
-import { attributesOf, LINE_MARKER, NO_ATTRIBUTES } from "../../src/client";
-import { ALICE, BOB, saved, startConversation } from "../support/federation";
+import {
+  attributesOf,
+  type Conversation,
+  LINE_MARKER,
+  type Message,
+  NO_ATTRIBUTES,
+} from "../../src/client";
+import { ALICE, apiOf, BOB, saved, startConversation } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 import { Person } from "../support/person";
 import { inspectWideAndNarrow } from "../support/situations";
@@ -41,6 +47,59 @@ test("typing that meets a lock is refused with the reason, and kept", async () =
   await bob.reads("That message is locked");
   await bob.sees("Status");
   await bob.reads(": all clear");
+});
+
+const INTERRUPTIONS = {
+  "a lock": "That message is locked.",
+  "a demotion": "You may only read this conversation.",
+  "a removal": "You are no longer in this conversation.",
+  "an erasure": "This conversation has been erased.",
+};
+
+async function interrupt(how: string, alice: Conversation, message: Message): Promise<void> {
+  if (how === "an erasure") await (await apiOf(ALICE)).erase(alice.id);
+  else if (how === "a lock") alice.edit((edits) => edits.lock(message, true));
+  else if (how === "a demotion") alice.edit((edits) => edits.setParticipant(BOB, "reader"));
+  else alice.edit((edits) => edits.removeParticipant(BOB));
+}
+
+test.each(Object.entries(INTERRUPTIONS))("keys after %s are kept", async (how, reason) => {
+  const { alice, bob, message, becomes } = await neighbours("Status");
+  await bob.point(0, "Status");
+  await bob.type(":");
+  await becomes("Status:");
+  await interrupt(how, alice, message);
+  await bob.page.locator("article:not(.draft) [contenteditable=true]").waitFor({ state: "hidden" });
+  await bob.type("check itt");
+  await bob.press("Backspace");
+  await bob.type("\nNow?");
+  expect(await bob.page.getByRole("dialog").count()).toBe(0);
+  await expect.poll(() => bob.page.locator(".kept-text").textContent()).toBe("check it\nNow?");
+  await bob.page.locator(".refused").getByText(reason).waitFor();
+});
+
+test("a key that meets a lock before the page has drawn it is kept, and so are the next", async () => {
+  const { alice, bob, message } = await neighbours("Status");
+  await bob.point(0, "Status");
+  const frames = await bob.page.evaluateHandle(() => {
+    const frames = { held: [] as FrameRequestCallback[], request: requestAnimationFrame };
+    window.requestAnimationFrame = (draw) => frames.held.push(draw);
+    return frames;
+  });
+  alice.edit((edits) => edits.lock(message, true));
+  await saved(alice);
+  // Those from before the lock arrives are refused, and those after it are never sent.
+  const typed = "c".repeat(20);
+  await bob.page.keyboard.type(typed, { delay: 30 });
+  await frames.evaluate(({ held, request }) => {
+    window.requestAnimationFrame = request;
+    for (const draw of held) draw(0);
+  });
+  await expect.poll(() => bob.editor(0).getAttribute("contenteditable")).toBe("false");
+  await bob.type("cc");
+  const kept = async () => (await bob.page.locator(".kept-text").allTextContents()).join("");
+  await expect.poll(kept).toBe(`${typed}cc`);
+  expect(await bob.page.getByRole("dialog").count()).toBe(0);
 });
 
 test("a contributor writes their own messages, and only ticks another's", async () => {

@@ -146,6 +146,8 @@ export class DeviceStore implements SubmissionStore {
     this.drop(refusal.writer, Infinity);
     const kept = { ...refusal, undone: listUndone(refusal), timeMs: Date.now() };
     if (!kept.text && kept.undone.length === 0) return;
+    for (const earlier of this.refusals.peek())
+      if (earlier.writer === kept.writer) this.unwritten.delete(earlier);
     this.unwritten.set(kept, performance.now());
     this.refusals.value = [...this.refusalsBut(kept.writer), kept];
   }

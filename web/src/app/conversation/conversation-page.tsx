@@ -12,6 +12,7 @@ import { MessageList } from "./message-list";
 import { useMarkRead, usePrivateReplies, useSignposts, useStartingPoint } from "./reading";
 import { Stage } from "./stage";
 import { Notices } from "./status";
+import { useStrayKeys } from "./stray-keys";
 import { Toolbar } from "./toolbar";
 import { useChanges, useLive } from "./use-changes";
 
@@ -29,11 +30,13 @@ export function ConversationPage({ id, route }: { id: string; route: Route }) {
   const conversation = useMemo(() => session.open(id), [id]);
   useLive(conversation);
   useDozing(conversation);
+  const strayKeys = useStrayKeys(session, conversation);
   const { document } = conversation;
   const shown = useRef<Stage>(undefined);
   const stage = useMemo(() => {
     if (!document) return undefined;
     const next = new Stage(session, document, conversation);
+    next.strayKeys = strayKeys;
     if (shown.current?.conversation === conversation) next.succeed(shown.current);
     return (shown.current = next);
   }, [document]);

@@ -26,6 +26,7 @@ import { MessageActions } from "./message-actions";
 import { Outline, type Row } from "./outline";
 import type { Scene } from "./scene";
 import { Signposts } from "./signposts";
+import type { StrayKeys } from "./stray-keys";
 import { Undoing } from "./undoing";
 import type { Found } from "./unread";
 import { Shelf } from "../files/shelf";
@@ -53,6 +54,7 @@ export class Stage implements EditorHost, Scene {
   /** The message of the editor that was focused last, even after its row has gone. */
   lastUsed: Message | undefined;
   list: VirtualList<Row> | undefined;
+  strayKeys: StrayKeys | undefined;
   /** The stage of the document that has replaced this one's. */
   private successor: Stage | undefined;
   /** The last stage, if it had the caret, until that has been put back. */
@@ -260,12 +262,17 @@ export class Stage implements EditorHost, Scene {
     });
   }
 
+  keepUnwritten(text: string): void {
+    this.strayKeys?.keep(text);
+  }
+
   focused(editor: MessageEditor): void {
     const previous = this.active.peek()?.editor;
     this.active.value = { editor, state: editor.view.state };
     if (this.lastUsed !== editor.message) this.undoing.movedOn();
     this.lastUsed = editor.message;
     this.underDialog = undefined;
+    if (this.mayChange(editor.message)) this.strayKeys?.typesIn(editor.message.id);
     this.used(editor, false);
     if (previous && previous !== editor) this.actions.tidyAfterClick(previous.message);
   }
@@ -296,6 +303,11 @@ export class Stage implements EditorHost, Scene {
 
   attach(editor: MessageEditor, files: readonly File[]): void {
     void attach(this, editor, files);
+  }
+
+  isErased(digest: string, message: number): boolean {
+    const namesIt = ({ runs }: Message) => runs.some((it) => it.attributes.get("file") === digest);
+    return !!this.document.message(message)?.erasures && !this.document.messages.some(namesIt);
   }
 
   openMessage(id: number): void {

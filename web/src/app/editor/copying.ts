@@ -1,6 +1,7 @@
 // What goes on the clipboard: real lists for other programs, and each line's attributes for this one.
 import { DOMSerializer, Fragment, type Node, Slice } from "prosemirror-model";
 import { Plugin, type Selection } from "prosemirror-state";
+import type { Message } from "../../client";
 import { withWholeMentions } from "./mention-edits";
 import { Numbering } from "./numbering";
 import { fileIn, isList, lineAttrs, PLAIN_LINE, schema } from "./schema";
@@ -11,7 +12,10 @@ const numbers = new WeakMap<Node, number>();
 const standard = DOMSerializer.fromSchema(schema);
 
 class ListSerializer extends DOMSerializer {
-  constructor(private readonly conversation: string) {
+  constructor(
+    private readonly conversation: string,
+    private readonly message: Message,
+  ) {
     super(standard.nodes, standard.marks);
   }
 
@@ -25,8 +29,11 @@ class ListSerializer extends DOMSerializer {
       const element = standard.serializeNode(node, options) as HTMLElement;
       element.dataset.lattice = "";
       for (const anchor of element.querySelectorAll(".anchor")) anchor.replaceChildren();
-      for (const file of element.querySelectorAll<HTMLElement>(".file"))
+      for (const file of element.querySelectorAll<HTMLElement>(".file")) {
         file.dataset.conversation = this.conversation;
+        // Then an erasure that a paste finds there came after this.
+        if (this.message.erasures === 0) file.dataset.message = String(this.message.id);
+      }
       const item = isList(line) ? element.querySelector("li") : null;
       const depth = Math.min(indent, lists.length);
       if (!item) {
@@ -102,11 +109,11 @@ function prefixOf(node: Node): string {
   return line === "bullet" ? `${margin}- ` : margin;
 }
 
-export const copying = (conversation: string) =>
+export const copying = (conversation: string, message: Message) =>
   new Plugin({
     props: {
       transformCopied: (slice, view) => copiedLines(slice, view.state.selection),
-      clipboardSerializer: new ListSerializer(conversation),
+      clipboardSerializer: new ListSerializer(conversation, message),
       clipboardTextSerializer: plainText,
     },
   });

@@ -80,6 +80,8 @@ export interface Pasted {
   readonly hasPictures: boolean;
   /** The conversation that its files were copied from. */
   readonly origin: string | undefined;
+  /** The message there, or 0. */
+  readonly message: number;
 }
 
 /** `text` is the plain text that was copied with it. */
@@ -114,6 +116,7 @@ class Reader implements Pasted {
   hasText = false;
   hasPictures = false;
   origin: string | undefined;
+  message = 0;
   private attrs = PLAIN_LINE;
   private content: EditorNode[] = [];
   /** Collapsed white space, which counts only if more text follows on the line. */
@@ -360,6 +363,7 @@ class Reader implements Pasted {
   private file(element: HTMLElement, context: Context): void {
     const attrs = fileFromDom(element);
     this.origin = element.dataset.conversation;
+    this.message = Number(element.dataset.message ?? 0);
     if (attrs) this.add(schema.nodes.file.create(attrs, null, context.marks), context);
   }
 

@@ -6,6 +6,7 @@ import {
   TextSelection,
   type Transaction,
 } from "prosemirror-state";
+import { ReplaceStep } from "prosemirror-transform";
 import { DecorationSet, EditorView } from "prosemirror-view";
 import {
   type Edits,
@@ -94,8 +95,11 @@ export interface EditorHost extends Mentionable {
   attach(editor: MessageEditor, files: readonly File[]): void;
   mayChange(message: Message): boolean;
   mayTick(message: Message): boolean;
+  isErased(digest: string, message: number): boolean;
   /** Returns whether the change was made in full. */
   edit(message: Message, change: (edits: Edits) => void): boolean;
+  /** The person entered this just after their message stopped taking edits. */
+  keepUnwritten(text: string): void;
   focused(editor: MessageEditor): void;
   /** The person changed the text or the selection. */
   used(editor: MessageEditor, edited: boolean): void;
@@ -151,11 +155,12 @@ export class MessageEditor {
       ...markdownTyping(() => this.revert("undo")),
       editingKeys,
       actionKeys((action) => this.perform(action)),
-      copying(host.id),
+      copying(host.id, message),
       remembersCopies,
       pasting({
         isReply: (id) => host.isReplyTo(message, id),
         hasFile: (digest, origin) => origin === host.id || host.shelf.seen.has(digest),
+        isErased: (digest, from) => host.isErased(digest, from),
         attach: (files) => host.attach(this, files),
       }),
       pointer(
@@ -427,6 +432,8 @@ export class MessageEditor {
     if (tr.docChanged || !tr.selection.empty) this.folding.open();
     const followed = this.addressEdits.follow(tr, this.view.composing);
     if (tr.docChanged && !this.write(tr, followed)) {
+      const text = insertedBy(tr);
+      if (text) this.host.keepUnwritten(text);
       this.show();
       return;
     }
@@ -495,6 +502,13 @@ export class MessageEditor {
 /** For 200 ms after a focus, ProseMirror undoes any move to the very start, even a key's. */
 function trustSelection(view: EditorView): void {
   (view as EditorView & { input: { lastFocus: number } }).input.lastFocus = 0;
+}
+
+function insertedBy({ steps }: Transaction): string {
+  return steps
+    .filter((step) => step instanceof ReplaceStep)
+    .map(({ slice: { content } }) => content.textBetween(0, content.size, "\n"))
+    .join("");
 }
 
 function isBlank({ childCount, firstChild }: Node): boolean {

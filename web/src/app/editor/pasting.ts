@@ -13,6 +13,7 @@ import { lineAfter, lineAttrs, PLAIN_LINE, replyOf, schema, fileIn } from "./sch
 
 const ONLY_TEXT = "Pictures inside a page are left out. Copy a picture by itself, or attach it.";
 const FOREIGN_FILE = "Files of another conversation are left out. Download and attach them.";
+const ERASED_FILE = "Files that were erased with their message are left out. Attach them again.";
 
 /** What pasting needs of the message's surroundings. */
 interface Target {
@@ -20,6 +21,8 @@ interface Target {
   isReply(id: number): boolean;
   /** `origin` is the conversation that the file was copied from. */
   hasFile(digest: string, origin: string | undefined): boolean;
+  /** Whether the file has gone with the message that it was copied from. */
+  isErased(digest: string, message: number): boolean;
   attach(files: readonly File[]): void;
 }
 
@@ -109,11 +112,16 @@ function isOnlyFiles(data: DataTransfer): boolean {
 /** Bytes belong to one conversation, so an item from another would show nothing. No lines if that was all. */
 function withOwnFiles(lines: Node[], data: DataTransfer, around: Target): Node[] {
   if (!hasAtoms(data)) return lines;
-  const { origin } = readHtml(data.getData("text/html"));
-  const belongs = (node: Node) =>
-    node.type !== schema.nodes.file || around.hasFile(fileIn(node).digest, origin);
-  if (lines.every((line) => line.children.every(belongs))) return lines;
-  toast(FOREIGN_FILE);
+  const { origin, message } = readHtml(data.getData("text/html"));
+  const troubleWith = (node: Node) => {
+    if (node.type !== schema.nodes.file) return undefined;
+    if (!around.hasFile(fileIn(node).digest, origin)) return FOREIGN_FILE;
+    return around.isErased(fileIn(node).digest, message) ? ERASED_FILE : undefined;
+  };
+  const belongs = (node: Node) => !troubleWith(node);
+  const trouble = lines.flatMap(({ children }) => children.map(troubleWith)).find(Boolean);
+  if (!trouble) return lines;
+  toast(trouble);
   const rest = lines.map((line) => line.type.create(line.attrs, line.children.filter(belongs)));
   return rest.some((line) => line.textBetween(0, line.content.size, null, "file").trim())
     ? rest
