@@ -61,7 +61,7 @@ final class Blankings {
   /** Logs what the row has yet to say of the time and of scrubs. */
   void look(String conversation, BlankingRow row) {
     if (row.getMarkedMs() == 0) {
-      log(conversation, step(row).setSteadyMs(ledger.keyClock().steadyMillis()));
+      log(conversation, step(row).setSteadyMs(term.time().wrongClocks().date()));
     }
     long finished = term.erasures().scrubs().getFinished();
     if (row.getScrub() != 0 && row.getScrub() <= finished) {

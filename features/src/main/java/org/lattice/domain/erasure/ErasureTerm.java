@@ -25,6 +25,7 @@ import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Timekeeper;
+import org.lattice.domain.ledger.WrongClocks;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
@@ -92,7 +93,12 @@ record ErasureTerm(
 
   /** Whether a wait that began then has yet to run out. */
   boolean waits(long sinceMillis) {
-    return provenMillis() < sinceMillis + WAIT_MILLIS;
+    return provenMillis() < latestAt(sinceMillis) + WAIT_MILLIS;
+  }
+
+  /** From when a period runs that began at a time which a leader gave out. */
+  long latestAt(long shownMillis) {
+    return WrongClocks.latestAt(ledger.store(), shownMillis, provenMillis());
   }
 
   /** Whether a peer may have the only copy of an erased file, which a hold may cover. */
@@ -129,7 +135,7 @@ record ErasureTerm(
   }
 
   void close(String conversation, ErasureStep.Close.Builder close, @Nullable Runnable applied) {
-    close.setSteadyMs(ledger.keyClock().steadyMillis());
+    close.setSteadyMs(time().wrongClocks().date());
     log(conversation, ErasureStep.newBuilder().setClose(close), applied);
   }
 

@@ -21,6 +21,7 @@ import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.WrongClocks;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.LedgerProto.Row;
@@ -88,6 +89,7 @@ public final class Expiry implements Ledger.Listener {
 
   private void begin() {
     pass.after(passing || ledger.isRecovering() ? FIRST_GAP_NANOS : GAP_NANOS);
+    term.time().wrongClocks().settle();
     Map<String, Integer> periods = periods(ledger.store());
     boolean any = !periods.isEmpty() || !term.erasures().after(Keys.OWN_RETENTION, "", 1).isEmpty();
     if (!passing && !ledger.isRecovering() && any) {
@@ -110,9 +112,13 @@ public final class Expiry implements Ledger.Listener {
                     (key, value) -> {
                       ConversationRow row = Stored.parse(ConversationRow.parser(), value);
                       String id = Keys.name(key, 1);
+                      long changed =
+                          row.getTimeMs() <= now
+                              ? row.getTimeMs()
+                              : WrongClocks.latestAt(ledger.store(), row.getTimeMs(), now);
                       if (row.getErasure() == ErasureStage.UNERASED
-                          && (isOver(periods::get, id, row.getTimeMs(), now)
-                              || isOver(days(Keys.OWN_RETENTION, id), row.getTimeMs(), now))) {
+                          && (isOver(periods::get, id, changed, now)
+                              || isOver(days(Keys.OWN_RETENTION, id), changed, now))) {
                         old.add(id);
                       }
                       return read.add(key)
@@ -136,15 +142,12 @@ public final class Expiry implements Ledger.Listener {
     return false;
   }
 
-  /**
-   * The later of its last entry's two times counts, so a clock that was slow then takes nothing.
-   */
   private void expire(ConversationCopy copy) {
     if (copy.version() == 0 || copy.isErased()) {
       return;
     }
     var last = ledger.histories().after(copy, copy.version() - 1).entries().getLast();
-    long changedMillis = Math.max(last.timeMillis(), last.keyTimeMillis());
+    long changedMillis = Math.max(term.latestAt(last.timeMillis()), last.keyTimeMillis());
     if (isOver(
             subject -> days(Keys.RETENTION, subject), copy.id(), changedMillis, term.provenMillis())
         || isOverForOwners(copy, changedMillis)) {

@@ -73,7 +73,8 @@ final class FileDrops {
 
   private boolean isRecent(String conversation) {
     BlankingRow row = term.erasures().ofMessages(conversation);
-    return row != null && ledger.keyClock().steadyMillis() < row.getWaitsSinceMs() + GRACE_MILLIS;
+    return row != null
+        && ledger.keyClock().wallMillis() < term.latestAt(row.getWaitsSinceMs()) + GRACE_MILLIS;
   }
 
   private static List<String> unnamed(FileCensus census) {

@@ -128,7 +128,8 @@ final class Verdict {
             && !Controls.isLocked(document, id)
             && (Names.isServer(by)
                 || (document.mostRole(by) != Role.READER
-                    && term.provenMillis() < message.timeMillis() + AUTHORS_MILLIS)));
+                    && term.provenMillis()
+                        < term.latestAt(message.timeMillis()) + AUTHORS_MILLIS)));
   }
 
   private boolean ownsAll() {

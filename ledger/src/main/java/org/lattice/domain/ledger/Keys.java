@@ -240,6 +240,8 @@ public enum Keys {
   KEY_CLOCK('z', Owner.EACH),
   /** No parts, while key time lags: since which key time, and the last shown time believed. */
   LAG('G', Owner.EACH),
+  /** An hour that a leader's doubtful clock showed: the latest that it can truly have been. */
+  WRONG_CLOCK(0xc9, Owner.EACH),
   /** Host: the Vouching with the corrections of its clock. Our own is not signed. */
   CORRECTIONS('K', Owner.EACH),
   /** No parts: the secret of {@link Hallmarks}. "upgraded": nothing, if the domain is older. */

@@ -60,7 +60,10 @@ public final class LegalHolds {
     byte[] everything = store.get(Keys.LEGAL_HOLD.of(EVERYTHING));
     long days = everything == null ? -1 : Stored.parse(HoldRow.parser(), everything).getDays();
     return days == 0
-        || (days > 0 && provenMillis < erasedMillis + TimeUnit.DAYS.toMillis(days))
+        || (days > 0
+            && provenMillis
+                < WrongClocks.latestAt(store, erasedMillis, provenMillis)
+                    + TimeUnit.DAYS.toMillis(days))
         || store.get(Keys.LEGAL_HOLD.of(conversation)) != null
         || Stored.names(store, Keys.LEGAL_HOLD.of()).stream()
             .anyMatch(subject -> subject.contains("@") && tookPart(store, conversation, subject));

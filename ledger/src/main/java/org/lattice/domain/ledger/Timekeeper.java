@@ -33,6 +33,7 @@ public final class Timekeeper {
   private final String domain;
   private final KeyClock keyClock;
   private final ClockWatch watch;
+  private final WrongClocks wrongClocks;
   private final Rounds rounds;
   private final long startNanos;
 
@@ -52,6 +53,7 @@ public final class Timekeeper {
     this.domain = ledger.domain();
     this.keyClock = ledger.keyClock();
     this.watch = new ClockWatch(loop, ledger, rounds);
+    this.wrongClocks = new WrongClocks(loop, ledger, rounds);
     this.rounds = rounds;
     byte[] stored = ledger.store().get(Keys.RECENCY.of());
     RecencyRow row = Stored.parse(RecencyRow.parser(), stored == null ? Keys.NOTHING : stored);
@@ -107,7 +109,12 @@ public final class Timekeeper {
   /** Gives a hosted delta its times, after its conversation's last key time. */
   public Order.Builder stamp(Order.Builder order, long lastKeyMillis) {
     watch.stamped(keyClock.stamp(order, lastKeyMillis));
+    wrongClocks.note(order.getTimeMs());
     return order.setRecency(reserve());
+  }
+
+  public WrongClocks wrongClocks() {
+    return wrongClocks;
   }
 
   /**

@@ -42,6 +42,7 @@ class HeldRowsTest {
           Keys.BLOCKED,
           Keys.GROUP,
           Keys.EVER_MEMBER,
+          Keys.WRONG_CLOCK,
           Keys.ACCOUNTS_THROUGH,
           Keys.ROWS_THROUGH,
           Keys.MARKS,
