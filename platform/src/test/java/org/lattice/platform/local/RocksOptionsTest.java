@@ -1,5 +1,6 @@
 package org.lattice.platform.local;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -8,13 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.lattice.platform.Store;
 
 class RocksOptionsTest {
   @Test
-  void oneOfManyStoresWritesItsBufferOutBeforeThatIsFull(@TempDir Path folder) throws IOException {
+  void oneOfManyStoresWritesItsBufferOutBeforeThatIsFull(@TempDir Path folder)
+      throws IOException, InterruptedException {
     List<RocksStore> stores = new ArrayList<>();
     try {
       do {
@@ -27,12 +30,19 @@ class RocksOptionsTest {
         batch.put(Ints.toByteArray(row), new byte[100 << 10]);
         stores.getFirst().write(batch);
       }
-      stores.getFirst().flush();
 
-      assertThat(folder.resolve("s0").toFile().list((_, name) -> name.endsWith(".sst")))
-          .hasSizeGreaterThan(1);
+      // Nothing else writes a table, since the buffer is far from full and nobody flushes it.
+      long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      while (tables(folder.resolve("s0")).length == 0 && System.nanoTime() < deadline) {
+        Thread.sleep(10);
+      }
+      assertThat(tables(folder.resolve("s0"))).isNotEmpty();
     } finally {
       stores.forEach(RocksStore::close);
     }
+  }
+
+  private static String[] tables(Path store) {
+    return requireNonNull(store.toFile().list((_, name) -> name.endsWith(".sst")));
   }
 }
