@@ -30,7 +30,7 @@ import org.lattice.domain.proto.LedgerProto.NodeLoad;
 import org.lattice.domain.proto.LedgerProto.Note;
 import org.lattice.domain.proto.PassageProto.Shortcut;
 import org.lattice.domain.proto.ShardProto.CopyReport;
-import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.restore.Handout;
 import org.lattice.domain.restore.Withdrawals;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.domain.service.Services;
@@ -94,9 +94,9 @@ public final class Domain implements DomainAccess {
             () -> requireNonNull(services).changed(environment.log().status()));
   }
 
-  /** Comes before {@link #start}. {@code logged} runs once the node needs them no longer. */
-  public void withdraw(List<Findings> found, Runnable logged) {
-    withdrawals.set(found, logged);
+  /** Comes before {@link #start}. */
+  public void withdraw(Handout.Part findings) {
+    withdrawals.set(findings);
   }
 
   /** Comes before {@link #start}, where the caller has just made all three nodes. */

@@ -32,6 +32,8 @@ import org.lattice.domain.proto.ShardProto.NodeReport;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.restore.Courier;
 import org.lattice.domain.restore.Handout;
+import org.lattice.domain.restore.MemorySpool;
+import org.lattice.domain.restore.Spool;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.setup.Environment;
 import org.lattice.domain.setup.Machine;
@@ -87,7 +89,7 @@ public final class Shards {
   private final Gossip gossip;
   private final long startNanos;
   private final Load processorLoad;
-  private Handout findings = new Handout(List.of(), () -> {});
+  private Handout findings = new Handout(List.of(), new MemorySpool(), () -> {});
   private volatile boolean stopping;
 
   /** One shard on this node. Its log and its domain are used on its loop. */
@@ -135,9 +137,9 @@ public final class Shards {
   }
 
   /** Comes before {@link #start}. {@code logged} runs once no shard needs them any longer. */
-  public void withdraw(List<Findings> found, Runnable logged) {
-    findings = new Handout(found, logged);
-    findings.give(ShardMap.ROOT, root().domain()::withdraw);
+  public void withdraw(List<Findings> found, Spool spool, Runnable logged) {
+    findings = new Handout(found, spool, logged);
+    root().domain().withdraw(findings.partOf(ShardMap.ROOT));
     Loop loop = root().loop();
     findings.sendBy(
         () ->
@@ -304,7 +306,7 @@ public final class Shards {
     Domain domain =
         new Domain(
             settings.withShard(shard), environment, isRoot ? gateways() : List.of(), givenPages);
-    findings.give(shard, domain::withdraw);
+    domain.withdraw(findings.partOf(shard));
     Copy copy = new Copy(shard, given.loop(), post, domain, given.storage().store());
     gateways.forEach(gateway -> join(gateway, copy));
     copies.put(shard, copy);

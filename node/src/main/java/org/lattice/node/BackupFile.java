@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.lattice.domain.admin.Restore;
@@ -58,18 +59,21 @@ public final class BackupFile {
    */
   public record Restored(Optional<Path> aside, List<Path> unreadable, boolean upgraded) {}
 
+  /** {@code leftOut} has the conversations that are to take no later versions from old data. */
+  public record Choices(boolean keepTokens, Set<String> leftOut) {}
+
   /**
    * Restores a stopped node. Its present data is touched only once the whole backup has been read
    * and checked, and is then set aside.
    */
   public static Restored restore(NodeConfig config, InputStream in, boolean keepTokens)
       throws IOException {
-    return restore(config, List.of(in), keepTokens, _ -> {});
+    return restore(config, List.of(in), new Choices(keepTokens, Set.of()), _ -> {});
   }
 
   /** The same, from a whole backup and those that hold the changes since. */
   public static Restored restore(
-      NodeConfig config, List<InputStream> backups, boolean keepTokens, BackupLoader.Guard guard)
+      NodeConfig config, List<InputStream> backups, Choices choices, BackupLoader.Guard guard)
       throws IOException {
     for (InputStream in : backups) {
       checkFirstLine(config, in);
@@ -78,7 +82,7 @@ public final class BackupFile {
         (store, shard) -> {
           Withdrawals.await(store);
           // The other shards take the root's accounts before they serve.
-          if (!keepTokens && shard == ShardMap.ROOT) {
+          if (!choices.keepTokens() && shard == ShardMap.ROOT) {
             Restore.endTokens(store);
           }
         };
@@ -89,6 +93,7 @@ public final class BackupFile {
       NodeData.finishMovingAside(folder);
       List<Path> unreadable;
       boolean upgraded = false;
+      SpoolFile spool = SpoolFile.fresh(folder);
       try (Closer open = Closer.create()) {
         Map<Integer, Storage> storages = new HashMap<>();
         BackupLoader.Storages empty =
@@ -99,7 +104,7 @@ public final class BackupFile {
               return data.storage();
             };
         var target = new BackupLoader.Target(config.domain(), config.nodes().size(), empty, guard);
-        var search = new OldDataSearch(config.domain());
+        var search = new OldDataSearch(config.domain(), spool, choices.leftOut());
         for (BackupLoader.Loaded shard : BackupLoader.load(backups, target, prepare)) {
           DurableStore store = requireNonNull(storages.get(shard.shard())).store();
           store.open();
@@ -110,9 +115,10 @@ public final class BackupFile {
           store.flush();
         }
         // First, so that a restore which is cut short leaves no node that would start without it.
-        unreadable = WithdrawalsFile.write(config, own, search);
+        unreadable = WithdrawalsFile.write(config, own, search, spool);
       } catch (IOException e) {
         delete(staged);
+        spool.delete();
         throw e;
       }
       Optional<Path> aside = NodeData.replace(folder, staged);

@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.FindingsList;
 import org.lattice.domain.restore.OldDataSearch;
+import org.lattice.domain.restore.Spool;
 import org.lattice.platform.local.DataFolder;
 import org.lattice.platform.local.Folders;
 import org.lattice.platform.local.ShardFolders;
@@ -27,19 +28,17 @@ import org.lattice.trust.folder.FileKeyring;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries the access that was taken away after a backup from the restore to the node's start. */
-final class WithdrawalsFile {
+/** Carries what a restore has found in old data to the node's start. */
+record WithdrawalsFile(Path folder, List<Findings> findings, SpoolFile spool) {
   private static final Logger LOG = LoggerFactory.getLogger(WithdrawalsFile.class);
   private static final String NAME = "findings";
   private static final String EARLIER_NAME = "withdrawals";
-
-  private WithdrawalsFile() {}
 
   /**
    * Searches the node's own data, and all that was ever set aside. Returns the folders that could
    * not be read.
    */
-  static List<Path> write(NodeConfig config, DataFolder own, OldDataSearch search)
+  static List<Path> write(NodeConfig config, DataFolder own, OldDataSearch search, SpoolFile spool)
       throws IOException {
     Path folder = config.paths().data();
 
@@ -62,6 +61,8 @@ final class WithdrawalsFile {
           if (!reader.read(copy.shard(), requireNonNullElse(aside, own).storage(), keyring)) {
             unreadable.add(part);
           }
+        } catch (Spool.Failure e) {
+          throw e.getCause();
         } catch (IOException | RuntimeException e) {
           // Damage of any kind may be the very reason for the restore.
           LOG.debug("Cannot read {}", part, e);
@@ -79,10 +80,13 @@ final class WithdrawalsFile {
           .ifPresent(node -> earlier.get(node).forEach(OldDataSearch.Folder::doubtBlocks));
     }
     FindingsList.Builder list = FindingsList.newBuilder().addAllFindings(search.findings());
+    spool.sync();
+    list.setSpool(spool.name());
     Path staged = folder.resolve(NAME + ".new");
     Files.write(staged, list.build().toByteArray(), CREATE, TRUNCATE_EXISTING, SYNC);
     Files.move(staged, folder.resolve(NAME), ATOMIC_MOVE);
     Files.deleteIfExists(folder.resolve(EARLIER_NAME));
+    spool.deleteOthers();
     Folders.sync(folder);
     return unreadable;
   }
@@ -105,7 +109,7 @@ final class WithdrawalsFile {
     return all;
   }
 
-  static List<Findings> read(Path folder) throws IOException {
+  static WithdrawalsFile read(Path folder) throws IOException {
     if (Files.exists(folder.resolve(EARLIER_NAME))) {
       throw new IOException(
           "release 0.3.0 restored "
@@ -113,15 +117,21 @@ final class WithdrawalsFile {
               + ". Start it with that release until it serves, or restore all nodes again");
     }
     Path file = folder.resolve(NAME);
-    return Files.exists(file)
-        ? FindingsList.parseFrom(Files.readAllBytes(file)).getFindingsList()
-        : List.of();
+    FindingsList list =
+        Files.exists(file)
+            ? FindingsList.parseFrom(Files.readAllBytes(file))
+            : FindingsList.getDefaultInstance();
+    SpoolFile spool = new SpoolFile(folder, list.getSpool());
+    spool.deleteOthers();
+    return new WithdrawalsFile(folder, list.getFindingsList(), spool);
   }
 
   /** Logging them again would change nothing, so a failure costs only time. */
-  static void delete(Path folder) {
+  void delete() {
     try {
       Files.deleteIfExists(folder.resolve(NAME));
+      Folders.sync(folder);
+      spool.delete();
     } catch (IOException e) {
       LOG.warn("Cannot delete {}", folder.resolve(NAME), e);
     }

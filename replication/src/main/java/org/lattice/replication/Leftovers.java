@@ -5,6 +5,7 @@ import java.util.function.ObjLongConsumer;
 import org.lattice.platform.Storage;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
+import org.lattice.replication.log.CommitMark;
 import org.lattice.replication.log.LogFiles;
 import org.lattice.replication.log.Position;
 import org.lattice.replication.log.SettledMark;
@@ -29,6 +30,17 @@ public final class Leftovers implements AutoCloseable {
 
   public long lastIndex() {
     return Math.max(settled.index(), files.newest().last());
+  }
+
+  /** The store is complete up to this entry. */
+  public long settledIndex() {
+    return settled.index();
+  }
+
+  /** The entries up to this one were surely committed. Later ones may have been. */
+  public long committedIndex() {
+    long marked = CommitMark.read(storage.beside()).map(Position::index).orElse(0L);
+    return Math.max(settled.index(), marked);
   }
 
   public int lastTerm() {

@@ -21,7 +21,9 @@ import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.backup.DomainBackup;
 import org.lattice.domain.proto.BackupProto.Moment;
 import org.lattice.domain.proto.ShardProto.Member;
+import org.lattice.domain.restore.MemorySpool;
 import org.lattice.domain.restore.OldDataSearch;
+import org.lattice.domain.restore.Spool;
 import org.lattice.domain.restore.Withdrawals;
 import org.lattice.domain.schedule.Nanos;
 import org.lattice.domain.setup.Settings;
@@ -206,12 +208,18 @@ public final class SimulatedDomain {
 
   /** Restores every node as an operator does, who leaves the old data in place. */
   public void restoreOverOldData(ByteString backup) {
+    restoreOverOldData(backup, Set.of());
+  }
+
+  /** The same, but these conversations take no later versions from it. */
+  public void restoreOverOldData(ByteString backup, Set<String> leftOut) {
     nodes.forEach(SimulatedNode::kill);
     federation.observer().restored(name);
     SimulatedProcess command = federation.scheduler().newProcess("restore");
     for (SimulatedNode node : nodes) {
       SimulatedStorage disk = new SimulatedStorage(federation.scheduler());
-      var search = new OldDataSearch(name);
+      Spool spool = new MemorySpool();
+      var search = new OldDataSearch(name, spool, leftOut);
       for (BackupLoader.Loaded shard :
           load(List.of(backup), disk, (store, _) -> Withdrawals.await(store))) {
         DurableStore store = disk.shard(shard.shard()).store();
@@ -229,7 +237,7 @@ public final class SimulatedDomain {
                 federation.trust().keyring(name));
       }
       node.restart(disk);
-      node.shards().withdraw(search.findings(), () -> {});
+      node.shards().withdraw(search.findings(), spool, () -> {});
     }
   }
 

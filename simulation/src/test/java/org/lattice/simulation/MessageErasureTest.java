@@ -509,7 +509,9 @@ final class MessageErasureTest extends ErasureStory {
     federation.linkDown(domain);
 
     federation.domain(domain).restoreOverOldData(backup);
-    RawClient device = open(reader, pad());
+    String token = federation.account(reader).token();
+    var device = new RawClient(federation, reader, nodeOf(reader), token, Levels.NEWEST);
+    device.request(ClientMessage.newBuilder().setOpen(pad()));
     federation.runFor(ofSeconds(30));
     assertThat(read(reader)).isEqualTo("unavailable");
     assertThat(device.received(message -> message.hasSnapshot() || message.hasClosed())).isEmpty();

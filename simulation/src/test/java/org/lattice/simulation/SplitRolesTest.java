@@ -90,15 +90,28 @@ class SplitRolesTest {
   }
 
   @Test
-  void aLateNodesRemovalsReachNewerShardsAndTheRootListsTheDoubts() {
+  void aLateNodesHistoriesAreTakenWhereNobodyHasWrittenSince() {
     SimulatedNode late = restoreWithALateNode();
-    var _ = domain.call(root -> root.operator().halve(2));
-    federation.runFor(Duration.ofSeconds(10));
     late.process().resume();
     federation.runFor(Duration.ofMinutes(1));
 
     assertOnlyBenIsAdmitted();
-    assertThat(doubts()).hasSameSizeAs(pads);
+    assertThat(doubts()).isEmpty();
+  }
+
+  @Test
+  void aLateNodesRemovalsReachNewerShardsAndTheRootListsTheDoubts() {
+    SimulatedNode late = restoreWithALateNode();
+    var _ = domain.call(root -> root.operator().halve(2));
+    federation.runFor(Duration.ofSeconds(10));
+    // So the old data's histories no longer fit.
+    pads.forEach(pad -> User.type(federation.user(BEN).open(pad.id()), "on"));
+    federation.runFor(Duration.ofSeconds(5));
+    late.process().resume();
+    federation.runFor(Duration.ofMinutes(1));
+
+    assertOnlyBenIsAdmitted();
+    assertThat(doubts()).filteredOn(doubt -> doubt.subject().startsWith(ANN)).hasSameSizeAs(pads);
     domain.call(root -> root.accounts().dismissDoubts());
     assertThat(doubts()).isEmpty();
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.lattice.document.Names;
 import org.lattice.domain.members.Fence;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.BackupFile;
@@ -40,6 +41,12 @@ public final class RestoreCommand extends DomainCommand {
       description = "Confirm that the added nodes that had the root are off, and will stay so.")
   private boolean othersAreOff;
 
+  @Option(
+      names = "--leave-out",
+      paramLabel = "CONVERSATION",
+      description = "Take no later versions of it from old data. Repeat it for others.")
+  private Set<String> leftOut = Set.of();
+
   private boolean mayHaveGrown;
 
   /** By this node's map and the backup's. Others may have been added since. */
@@ -50,6 +57,11 @@ public final class RestoreCommand extends DomainCommand {
     if (config.index() >= ShardMap.SEATS) {
       throw new IOException(
           "a backup is restored on nodes 0, 1 and 2. Empty this one, and add it again afterwards");
+    }
+    for (String id : leftOut) {
+      if (!Names.isConversation(id)) {
+        throw new IOException(id + " is not a conversation's id, such as example.org/plans");
+      }
     }
     Optional<ShardMap> map = NodeData.lastMap(config);
     requireStopped(config, new DomainNodes(config));
@@ -64,7 +76,10 @@ public final class RestoreCommand extends DomainCommand {
     try (var backups = new BackupFiles(err())) {
       BackupFile.Restored restored =
           BackupFile.restore(
-              config, backups.open(files), keepTokens, backedUp -> heed(backedUp, map, config));
+              config,
+              backups.open(files),
+              new BackupFile.Choices(keepTokens, leftOut),
+              backedUp -> heed(backedUp, map, config));
       restored.aside().ifPresent(aside -> out().println("The old data is in " + aside));
       restored.unreadable().forEach(aside -> out().println("Cannot read the old data in " + aside));
       if (mayHaveGrown) {
@@ -81,7 +96,7 @@ public final class RestoreCommand extends DomainCommand {
     }
     out()
         .println(
-            "Later removals, passwords and disablings stay in force if a node's old data shows them."
+            "Later edits, files, removals, passwords and disablings stay if a node's old data shows them."
                 + " Otherwise repeat any later changes.");
     out()
         .println(

@@ -25,9 +25,10 @@ public final class Restore {
       batch.delete(Keys.MUSTERED.of());
     }
     // Cursors may be ahead of conversations that had not been flushed, so everything is listed
-    // anew. The next two are of an earlier restore. A period of retention may have been lifted
+    // anew. The next three are of an earlier restore. A period of retention may have been lifted
     // since, and conversations may have changed.
-    for (Keys table : List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING, Keys.RETENTION)) {
+    for (Keys table :
+        List.of(Keys.CURSOR, Keys.RECOVERY, Keys.BORROWING, Keys.UNSURE, Keys.RETENTION)) {
       store.scan(
           table.of(),
           Keys.end(table.of()),

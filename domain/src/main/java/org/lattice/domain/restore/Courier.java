@@ -50,12 +50,14 @@ public final class Courier {
         (address, message) -> calls.receive(address, Stored.parse(Call.parser(), message)));
   }
 
-  void send(int shard, List<Findings> found, BooleanSupplier wanted, Runnable done) {
-    carryOn(
-        shard,
-        new ArrayDeque<>(found.stream().flatMap(one -> pieces(one).stream()).toList()),
-        wanted,
-        done);
+  /** The salvage stays behind, since a shard that has gone on for so long has other histories. */
+  void send(int shard, Handout.Part part, BooleanSupplier wanted) {
+    List<Findings> pieces =
+        part.found().stream()
+            .filter(one -> one.getSalvageCount() == 0)
+            .flatMap(one -> pieces(one).stream())
+            .toList();
+    carryOn(shard, new ArrayDeque<>(pieces), wanted, part.logged());
   }
 
   private void carryOn(int shard, Queue<Findings> rest, BooleanSupplier wanted, Runnable done) {

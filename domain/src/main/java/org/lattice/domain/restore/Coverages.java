@@ -35,6 +35,11 @@ final class Coverages {
         .build();
   }
 
+  static int epochs(Coverage coverage) {
+    return (int)
+        coverage.getEpochsMap().keySet().stream().map(Coverages::epochOf).distinct().count();
+  }
+
   static Coverage parse(byte @Nullable [] row) {
     return row == null ? Coverage.getDefaultInstance() : Stored.parse(Coverage.parser(), row);
   }

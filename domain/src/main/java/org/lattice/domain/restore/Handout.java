@@ -3,18 +3,21 @@ package org.lattice.domain.restore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 
 /** Deals one node's findings out to its shards. */
 public final class Handout {
   private final List<Findings> found;
+  private final Spool spool;
   private final Runnable logged;
   private final Set<Integer> unlogged = new HashSet<>();
 
+  /** One shard's. {@code logged} runs once the node needs them no longer. */
+  public record Part(List<Findings> found, Spool spool, Runnable logged) {}
+
   /** {@code logged} runs on the loop of the last shard to log its part. */
-  public Handout(List<Findings> found, Runnable logged) {
+  public Handout(List<Findings> found, Spool spool, Runnable logged) {
     List<Long> ended =
         found.stream()
             .map(one -> Coverages.epochOf(one.getLog()))
@@ -24,12 +27,14 @@ public final class Handout {
     // Data that is damaged, or was restored and never ran, names no epoch of its own.
     this.found =
         found.stream().map(one -> one.toBuilder().addAllEndedEpochs(ended).build()).toList();
+    this.spool = spool;
     this.logged = logged;
     found.forEach(one -> unlogged.add(one.getShard()));
   }
 
-  public void give(int shard, BiConsumer<List<Findings>, Runnable> taker) {
-    taker.accept(found.stream().filter(one -> one.getShard() == shard).toList(), () -> done(shard));
+  public Part partOf(int shard) {
+    List<Findings> its = found.stream().filter(one -> one.getShard() == shard).toList();
+    return new Part(its, spool, () -> done(shard));
   }
 
   /** For the shards in which the node has, or comes to have, no seat. */
@@ -39,11 +44,7 @@ public final class Handout {
       found.stream()
           .map(Findings::getShard)
           .distinct()
-          .forEach(
-              shard ->
-                  give(
-                      shard,
-                      (its, done) -> courier.send(shard, its, () -> isUnlogged(shard), done)));
+          .forEach(shard -> courier.send(shard, partOf(shard), () -> isUnlogged(shard)));
     }
   }
 

@@ -9,8 +9,10 @@ import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.lattice.domain.backup.BackupLoader;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.proto.WithdrawalsProto.Extent;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
 import org.lattice.domain.proto.WithdrawalsProto.Witness;
@@ -26,11 +28,16 @@ public final class OldDataSearch {
   private static final Witness OUTLIVED = Witness.newBuilder().setLog(-1).build();
 
   private final String domain;
+  private final Spool spool;
+  private final Set<String> leftOut;
   private final List<WithdrawalSearch> searches = new ArrayList<>();
   private final List<Findings> findings = new ArrayList<>();
 
-  public OldDataSearch(String domain) {
+  /** {@code leftOut} has the conversations whose later versions are not to be taken. */
+  public OldDataSearch(String domain, Spool spool, Set<String> leftOut) {
     this.domain = domain;
+    this.spool = spool;
+    this.leftOut = leftOut;
   }
 
   /**
@@ -73,7 +80,7 @@ public final class OldDataSearch {
     public boolean read(int shard, Storage storage, Keyring keyring) {
       try (Leftovers leftovers = new Leftovers(storage)) {
         leftovers.open();
-        OldShard old = OldShard.read(domain, shard, node, leftovers, keyring);
+        OldShard old = OldShard.read(domain, shard, node, leftovers, keyring, spool);
         KeyRange claimed = Ledger.keysOf(old.store(), shard);
         RangeSet<Long> keys =
             TreeRangeSet.create(List.of(Range.closedOpen(claimed.from(), claimed.to())));
@@ -89,8 +96,21 @@ public final class OldDataSearch {
         if (old.whole()) {
           read.put(old.epoch(), shard, keys);
         }
-        return old.whole();
+        return salvage(old, keys) && old.whole();
       }
+    }
+
+    private boolean salvage(OldShard old, RangeSet<Long> keys) {
+      boolean whole = true;
+      for (WithdrawalSearch search : searches) {
+        SalvageSearch salvage = search.salvage(old, keys, spool);
+        List<Extent> parts = salvage == null ? List.of() : salvage.run(leftOut);
+        if (!parts.isEmpty()) {
+          findings.add(search.describe(old).addAllSalvage(parts).build());
+        }
+        whole &= salvage == null || salvage.isWhole();
+      }
+      return whole;
     }
 
     /** Its node went on with data that is lost, in which any block may have been lifted. */

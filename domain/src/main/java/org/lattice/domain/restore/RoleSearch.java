@@ -16,14 +16,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Controls;
 import org.lattice.document.Delta;
+import org.lattice.document.Group;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.domain.host.Lowerings;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Stored;
-import org.lattice.domain.ledger.StoredBlocks;
-import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
 import org.lattice.domain.proto.WithdrawalsProto.LastRole;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
@@ -31,8 +31,9 @@ import org.lattice.platform.Store;
 import org.lattice.protocol.Version;
 
 /**
- * Finds who lost a role in the part of an old hosted history that the backup lacks. A ban counts
- * {@linkplain Lowerings#roleIn as a removal}.
+ * Finds who lost a role in the part of an old hosted history that the backup lacks, in case that
+ * part cannot be appended. Setting a control or hiding the past counts {@linkplain
+ * Lowerings#isSwitch as a removal}.
  */
 final class RoleSearch {
   /** Only a change whose answer was still on its way is sent again. */
@@ -43,7 +44,7 @@ final class RoleSearch {
 
   private final Map<String, Role> roles = new TreeMap<>();
   private final Set<String> everOwners = new HashSet<>();
-  private final Set<String> everBanned = new HashSet<>();
+  private final Set<String> switches = new HashSet<>();
   private final Set<String> lowered = new HashSet<>();
 
   /** By address, the changes that the other history lacks. */
@@ -57,11 +58,6 @@ final class RoleSearch {
 
   private RoleSearch() {}
 
-  static boolean mayChangeParticipants(Command command) {
-    return command.hasAppend()
-        || (command.hasOrder() && changesParticipants(Stored.delta(command.getOrder().getDelta())));
-  }
-
   /** {@code earlier} says that the backup's epoch descends from that of the old data. */
   static void run(
       String domain,
@@ -73,11 +69,11 @@ final class RoleSearch {
     for (String id : Stored.names(old, Keys.CONVERSATION.of())) {
       if (!Names.isHostedBy(id, domain)
           || !which.test(id)
-          || onlyAddsText(old, id, row(restored, id))) {
+          || onlyAddsText(old, id, OldVersions.row(restored, id))) {
         continue;
       }
-      List<Version> history = find(old, id, 0, RoleSearch::changesParticipants);
-      List<Version> backedUp = find(restored, id, 0, RoleSearch::changesParticipants);
+      List<Version> history = OldVersions.find(old, id, 0, RoleSearch::changesAccess);
+      List<Version> backedUp = OldVersions.find(restored, id, 0, RoleSearch::changesAccess);
       RoleSearch search = of(history, backedUp);
       if (earlier) {
         RoleSearch since = of(backedUp, history);
@@ -121,13 +117,33 @@ final class RoleSearch {
         set(address, role, version, lost);
       } else if (op instanceof Op.RemoveParticipant(String address)) {
         set(address, null, version, lost);
-      } else if (op instanceof Op.SetAttribute ban && Controls.bannedBy(ban) != null) {
-        if (everBanned.add(ban.key())) {
-          roles.put(ban.key(), Role.READER);
-        }
-        set(ban.key(), ban.value().isEmpty() ? Role.READER : null, version, lost);
+      } else if (op instanceof Op.SetAttribute set && Lowerings.isSwitch(set.key())) {
+        turn(set.key(), !set.value().isEmpty(), version, lost);
       }
     }
+    HistoryChoice choice = HistoryChoice.in(version.entry().ops(), version.writer().author());
+    if (choice != null) {
+      turn(Lowerings.HIDING, choice == HistoryChoice.HIDDEN, version, lost);
+    }
+  }
+
+  private void turn(String subject, boolean on, Version version, boolean lost) {
+    if (switches.add(subject)) {
+      roles.put(subject, Role.READER);
+    }
+    set(subject, on ? null : Role.READER, version, lost);
+  }
+
+  /** Listing a group's member is the only way to give them less than the group has. */
+  private @Nullable Role mostAsMember(String address) {
+    return Group.is(address) || Lowerings.isSwitch(address)
+        ? null
+        : roles.entrySet().stream()
+            .filter(one -> Group.is(one.getKey()))
+            .filter(group -> Names.isAt(address, Names.domainOf(group.getKey())))
+            .map(Map.Entry::getValue)
+            .max(Comparator.naturalOrder())
+            .orElse(null);
   }
 
   private void set(String address, @Nullable Role role, Version version, boolean lost) {
@@ -136,6 +152,7 @@ final class RoleSearch {
       everOwners.add(address);
     }
     if (lost) {
+      before = before == null && role != null ? mostAsMember(address) : before;
       LastRole.Builder change =
           LastRole.newBuilder().setAddress(address).setChange(origin(version.entry().delta()));
       change.setRole(role == null ? "" : role.name());
@@ -169,30 +186,22 @@ final class RoleSearch {
 
   /** Spares most histories being read from the start. */
   private static boolean onlyAddsText(Store old, String id, ConversationRow backedUp) {
-    if (backedUp.getHash().equals(row(old, id).getHash())) {
+    if (backedUp.getHash().equals(OldVersions.row(old, id).getHash())) {
       return true;
     }
     Predicate<Version> isHead = version -> version.hash().equals(backedUp.getHash());
     List<Version> rest =
-        find(old, id, backedUp.getVersion(), isHead.or(RoleSearch::changesParticipants));
+        OldVersions.find(old, id, backedUp.getVersion(), isHead.or(RoleSearch::changesAccess));
     return !rest.isEmpty() && isHead.test(rest.getLast());
   }
 
-  private static List<Version> find(Store store, String id, long from, Predicate<Version> which) {
-    List<Version> versions = new ArrayList<>();
-    List<StoredBlocks.Block> row = StoredBlocks.read(store, id, from - 1);
-    for (; !row.isEmpty(); row = StoredBlocks.read(store, id, row.getLast().end())) {
-      row.forEach(block -> block.decode().versions().stream().filter(which).forEach(versions::add));
-    }
-    return versions;
+  private static boolean changesAccess(Version version) {
+    return !version.entry().delta().ops().stream().allMatch(RoleSearch::leavesAccess);
   }
 
-  private static boolean changesParticipants(Version version) {
-    return changesParticipants(version.entry().delta());
-  }
-
-  private static boolean changesParticipants(Delta delta) {
-    return delta.ops().stream().anyMatch(Controls::changesAccess);
+  private static boolean leavesAccess(Op op) {
+    return !Controls.changesAccess(op)
+        && !(op instanceof Op.SetAttribute set && Lowerings.isSwitch(set.key()));
   }
 
   private static LastRole.Origin origin(Delta delta) {
@@ -201,12 +210,5 @@ final class RoleSearch {
         .setWriter(delta.writer().id())
         .setNumber(delta.number())
         .build();
-  }
-
-  private static ConversationRow row(Store store, String conversation) {
-    byte[] row = store.get(Keys.CONVERSATION.of(conversation));
-    return row == null
-        ? ConversationRow.getDefaultInstance()
-        : Stored.parse(ConversationRow.parser(), row);
   }
 }

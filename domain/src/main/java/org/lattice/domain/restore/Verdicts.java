@@ -2,6 +2,7 @@ package org.lattice.domain.restore;
 
 import static org.lattice.domain.account.AccountRows.hasLeft;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountChange;
@@ -9,8 +10,11 @@ import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Resources;
 import org.lattice.domain.host.EndedRoles;
 import org.lattice.domain.ledger.Blocks;
+import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
 import org.lattice.domain.proto.WithdrawalsProto.Witness;
@@ -59,12 +63,32 @@ final class Verdicts {
           block(found.getBlock(), proven, place, change);
         }
       }
-      case RECORD -> {
-        if (change.read(found.getRecord().getKey().toByteArray()) == null) {
-          change.write(found.getRecord());
+      case RECORD -> record(found.getRecord(), proven, place, change);
+      case LEAVER -> {
+        byte[] key = found.getLeaver().toByteArray();
+        if (change.read(key) != null) {
+          change.write(Stored.delete(key));
         }
       }
       case KIND_NOT_SET -> throw new IllegalStateException("a finding of no kind");
+    }
+  }
+
+  private static void record(Row found, boolean proven, long place, AccountChange change) {
+    if (Keys.GROUP.has(found.getKey())) {
+      GroupVerdicts.add(found, proven, place, change);
+      return;
+    }
+    byte[] key = found.getKey().toByteArray();
+    byte[] row = change.read(key);
+    ByteString held = row == null ? null : Stored.wrap(row);
+    ByteString merged =
+        held == null ? found.getValue() : Fates.merge(found.getKey(), held, found.getValue());
+    if (!merged.equals(held)) {
+      change.write(Stored.put(key, merged));
+      if (Keys.LEGAL_HOLD.has(found.getKey())) {
+        change.write(LegalHolds.placing(place));
+      }
     }
   }
 

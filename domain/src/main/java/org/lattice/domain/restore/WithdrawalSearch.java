@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lattice.domain.account.AccountRows;
 import org.lattice.domain.account.Links;
 import org.lattice.domain.account.Tokens;
@@ -19,16 +20,14 @@ import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.Invitations;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
-import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.AccountRow;
 import org.lattice.domain.proto.LedgerProto.TokenRow;
-import org.lattice.domain.proto.RecordsProto.BlankingRow;
-import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.ShardProto.Shards;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
+import org.lattice.domain.proto.WithdrawalsProto.FindingsOrBuilder;
 import org.lattice.domain.proto.WithdrawalsProto.Reach;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
 import org.lattice.domain.proto.WithdrawalsProto.Witness;
@@ -36,8 +35,6 @@ import org.lattice.domain.shard.KeyRange;
 import org.lattice.domain.shard.ShardKey;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.platform.Store;
-import org.lattice.protocol.proto.ErasureProto.Blanking;
-import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 
 /** Finds where old data differs from one shard of a restored backup in who has access. */
 final class WithdrawalSearch {
@@ -66,17 +63,34 @@ final class WithdrawalSearch {
         .build();
   }
 
+  private RangeSet<Long> own(RangeSet<Long> keys) {
+    KeyRange own = Ledger.keysOf(restored, shard);
+    return keys.subRangeSet(Range.closedOpen(own.from(), own.to()));
+  }
+
+  /**
+   * What takes the histories that it has beyond the backup. Null unless it went on from there,
+   * since the operator may have given up any other on purpose.
+   */
+  @Nullable SalvageSearch salvage(OldShard old, RangeSet<Long> keys, Spool spool) {
+    RangeSet<Long> both = own(keys);
+    return both.isEmpty() || !isNews(old, describe(old)) || !coversBackup(describe(old))
+        ? null
+        : new SalvageSearch(
+            domain, restored, old, id -> both.contains(ShardKey.of(id, domain)), spool);
+  }
+
   /** Of its conversations, only those with these keys count. */
   List<Findings> in(OldShard old, RangeSet<Long> keys) {
-    KeyRange own = Ledger.keysOf(restored, shard);
-    RangeSet<Long> both = keys.subRangeSet(Range.closedOpen(own.from(), own.to()));
+    RangeSet<Long> both = own(keys);
     List<Findings> all = new ArrayList<>();
     if (!both.isEmpty()) {
-      Findings.Builder found =
-          describe(coverage(old.store()), Coverages.key(old.epoch(), old.shard()), old.end());
+      Findings.Builder found = describe(old);
       if (isNews(old, found)) {
+        var records = new RecordSearch(domain, restored, old.store());
         if (shard == ShardMap.ROOT && old.shard() == ShardMap.ROOT) {
           findAccounts(old, name -> new AccountRows(old.store()).shares(name, backedUp), found);
+          records.findShared(found);
         }
         RoleSearch.run(
             domain,
@@ -85,7 +99,7 @@ final class WithdrawalSearch {
             old.epoch() != epoch && Epochs.lineage(restored).contains(old.epoch()),
             id -> both.contains(ShardKey.of(id, domain)),
             one -> found.addWithdrawalsBuilder().setParticipant(one));
-        findRecords(old, id -> both.contains(ShardKey.of(id, domain)), found);
+        records.findOf(id -> both.contains(ShardKey.of(id, domain)), found);
       }
       if (shard == ShardMap.ROOT && old.shard() == ShardMap.ROOT) {
         findBlocks(old, found);
@@ -100,54 +114,6 @@ final class WithdrawalSearch {
     return all;
   }
 
-  /** Holds go first. One that was lifted since the backup stays, which loses nothing. */
-  private void findRecords(OldShard old, Predicate<String> own, Findings.Builder found) {
-    LegalHolds.all(old.store())
-        .forEach(
-            (subject, hold) ->
-                found
-                    .addWithdrawalsBuilder()
-                    .setRecord(Stored.put(Keys.LEGAL_HOLD.of(subject), hold.toByteString())));
-    old.store()
-        .scan(
-            Keys.ERASURE.of(),
-            Keys.end(Keys.ERASURE.of()),
-            (key, row) -> {
-              String id = Keys.name(key, 1);
-              if (own.test(id) && restored.get(key) == null) {
-                ByteString erasure =
-                    Stored.parse(ErasureRow.parser(), row).getErasure().toByteString();
-                found
-                    .addWithdrawalsBuilder()
-                    .setRecord(Stored.put(Keys.ERASURE_FOUND.of(id), erasure));
-              }
-              return true;
-            });
-    findErasedMessages(old.store(), own, found);
-  }
-
-  private void findErasedMessages(Store old, Predicate<String> own, Findings.Builder found) {
-    old.scan(
-        Keys.BLANKING.of(),
-        Keys.end(Keys.BLANKING.of()),
-        (key, row) -> {
-          String id = Keys.name(key, 1);
-          long mark = Stored.parse(BlankingRow.parser(), row).getMark();
-          byte[] known = requireNonNullElse(restored.get(key), Keys.NOTHING);
-          if (own.test(id) && mark != Stored.parse(BlankingRow.parser(), known).getMark()) {
-            byte[] plan = requireNonNullElse(old.get(Keys.BLANKING_PLAN.of(id)), Keys.NOTHING);
-            BlankingNotice.Builder notice = BlankingNotice.newBuilder().setMark(mark);
-            notice
-                .getBlankingBuilder()
-                .putAllMessages(Stored.parse(Blanking.parser(), plan).getMessagesMap());
-            found
-                .addWithdrawalsBuilder()
-                .setRecord(Stored.put(Keys.BLANKING_FOUND.of(id), notice.build().toByteString()));
-          }
-          return true;
-        });
-  }
-
   /** They are the root's as far as the shard had copied them, but it has dated them by itself. */
   private Findings inCopiedAccounts(OldShard old) {
     Reach end = Reach.newBuilder().setIndex(AccountFeed.through(old.store())).build();
@@ -155,6 +121,7 @@ final class WithdrawalSearch {
     Findings.Builder found = describe(earlier, old.epoch(), end);
     if (isNews(old, found)) {
       findAccounts(old, name -> backedUp.find(name) != null, found);
+      new RecordSearch(domain, restored, old.store()).findShared(found);
     }
     findBlocks(old, found);
     return found.build();
@@ -213,15 +180,20 @@ final class WithdrawalSearch {
    */
   private boolean isNews(OldShard old, Findings.Builder found) {
     Coverage backup = ofBackup().getCoverage();
+    boolean later = old.whole() && coversBackup(found);
     Coverage reached = found.getCoverage();
     found.setWhole(old.whole()).setCoverage(requireNonNullElse(Withdrawals.backupOf(old), reached));
     if ((old.epoch() == epoch && found.getEnd().getIndex() <= index)
         || Coverages.covers(backup, found.getCoverage())) {
       return false;
     }
-    found.setLater(
-        old.whole() && Coverages.covers(reached, Coverages.asSeenFrom(found.getLog(), backup)));
+    found.setLater(later);
     return true;
+  }
+
+  private boolean coversBackup(FindingsOrBuilder found) {
+    Coverage backup = Coverages.asSeenFrom(found.getLog(), ofBackup().getCoverage());
+    return Coverages.covers(found.getCoverage(), backup);
   }
 
   /** {@code shared} says whether an account is the backup's, and no namesake. */
@@ -262,6 +234,10 @@ final class WithdrawalSearch {
             }
           });
     }
+  }
+
+  Findings.Builder describe(OldShard old) {
+    return describe(coverage(old.store()), Coverages.key(old.epoch(), old.shard()), old.end());
   }
 
   private Findings.Builder describe(Coverage earlier, long log, Reach end) {

@@ -28,6 +28,7 @@ import org.lattice.domain.proto.CallProto.Kind;
 import org.lattice.domain.proto.CallProto.Nothing;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.WithdrawalsProto.Coverage;
+import org.lattice.domain.proto.WithdrawalsProto.Extent;
 import org.lattice.domain.proto.WithdrawalsProto.Findings;
 import org.lattice.domain.proto.WithdrawalsProto.LastRole;
 import org.lattice.domain.proto.WithdrawalsProto.Withdrawal;
@@ -39,9 +40,9 @@ import org.lattice.platform.Store;
 import org.lattice.replication.ReplicatedLog;
 
 /**
- * Puts into the log what {@link WithdrawalSearch} found on this node. Its siblings may have found
- * more or less, so it cannot go into their restored stores. The nodes take turns by their {@link
- * #bid bids}, so that a lagging node's data is covered by the time that its turn comes. None serves
+ * Puts into the log what {@link OldDataSearch} found on this node. Its siblings may have found more
+ * or less, so it cannot go into their restored stores. The nodes take turns by their {@link #bid
+ * bids}, so that a lagging node's data is covered by the time that its turn comes. None serves
  * until all are done, or have been silent for a while.
  */
 public final class Withdrawals {
@@ -70,6 +71,11 @@ public final class Withdrawals {
 
   /** How many withdrawals of the first are in the log. */
   private int taken;
+
+  private Spool spool = new MemorySpool();
+
+  /** Is at work on the first, if that has salvage, from the time that its turn has come. */
+  private @Nullable Salvager salvager;
 
   private Runnable logged = () -> {};
   private boolean working;
@@ -143,11 +149,12 @@ public final class Withdrawals {
             });
   }
 
-  /** Comes before the node starts. {@code onLogged} runs once it needs them no longer. */
-  public void set(List<Findings> found, Runnable onLogged) {
-    left.addAll(found);
+  /** Comes before the node starts. */
+  public void set(Handout.Part part) {
+    left.addAll(part.found());
     left.sort(Comparator.comparing(this::bid, ORDER.reversed()));
-    logged = onLogged;
+    spool = part.spool();
+    logged = part.logged();
     settled = null;
   }
 
@@ -165,7 +172,7 @@ public final class Withdrawals {
         status.leader(),
         status.leading(),
         false,
-        "taking away the access that ended after the backup");
+        "taking in what old data has beyond the backup");
   }
 
   private boolean isSettled() {
@@ -192,6 +199,8 @@ public final class Withdrawals {
       working = false;
       logged.run();
       statusChanged.run();
+    } else if (!left.isEmpty() && left.getFirst().getSalvageCount() > 0) {
+      bidForSalvage(services);
     } else {
       var _ =
           AccountLog.change(services, change -> fill(change, services.ledger()))
@@ -211,6 +220,30 @@ public final class Withdrawals {
                     next.after(advanced ? 0 : RETRY_NANOS);
                   });
     }
+  }
+
+  /** It goes on bidding beside the work, to show that this node is not silent. */
+  private void bidForSalvage(Services services) {
+    Findings found = left.getFirst();
+    if (salvager != null && salvager.isDone()) {
+      salvager = null;
+      left.removeFirst();
+      taken = 0;
+      next.after(0);
+      return;
+    }
+    taken = salvager == null ? 0 : salvager.progress();
+    var _ =
+        AccountLog.change(services, this::hasTurn)
+            .whenComplete(
+                (turn, failure) -> {
+                  if (failure == null && turn && salvager == null) {
+                    List<Extent> parts =
+                        isAbandoned(found, services.ledger()) ? List.of() : found.getSalvageList();
+                    salvager = new Salvager(loop, serving, spool, parts);
+                  }
+                  next.after(RETRY_NANOS);
+                });
   }
 
   private static void logForAnother(Services services, Findings found, int taken, Runnable done) {
@@ -244,13 +277,24 @@ public final class Withdrawals {
 
   /** Returns how many withdrawals the change deals with, or -1 if this is not the node's turn. */
   private int fill(AccountChange change, Ledger ledger) {
+    return !hasTurn(change) || left.isEmpty()
+        ? -1
+        : add(left.getFirst(), taken, isAwaited(change), change, ledger);
+  }
+
+  private boolean hasTurn(AccountChange change) {
     // A restored shard takes the root's accounts only once these are all logged.
     change.awaitNoOtherShard();
-    boolean awaited = change.read(Keys.WITHDRAWING.of()) != null;
-    if ((awaited && !takeTurn(change)) || left.isEmpty()) {
-      return -1;
-    }
-    return add(left.getFirst(), taken, awaited, change, ledger);
+    return !isAwaited(change) || takeTurn(change);
+  }
+
+  private static boolean isAwaited(AccountChange change) {
+    return change.read(Keys.WITHDRAWING.of()) != null;
+  }
+
+  /** An epoch that the restore was to end has gone on, so the restore was given up. */
+  private static boolean isAbandoned(Findings found, Ledger ledger) {
+    return found.getEndedEpochsList().contains(Epochs.setup(ledger.store()));
   }
 
   /** Returns how many withdrawals, after those that are taken, the change deals with. */
@@ -258,9 +302,7 @@ public final class Withdrawals {
       Findings found, int taken, boolean awaited, AccountChange change, Ledger ledger) {
     List<Withdrawal> rest = found.getWithdrawalsList().subList(taken, found.getWithdrawalsCount());
     Coverage covered = Coverages.parse(change.read(Keys.COVERAGE.of()));
-    // An epoch that the restore was to end has gone on, so the restore was given up.
-    boolean abandoned = found.getEndedEpochsList().contains(Epochs.setup(ledger.store()));
-    if (abandoned) {
+    if (isAbandoned(found, ledger)) {
       return rest.size();
     }
     if (Coverages.covers(covered, found.getCoverage())) {
@@ -334,14 +376,20 @@ public final class Withdrawals {
   }
 
   /**
-   * What is later than the backup goes first, an earlier restore's before one that may cover it,
-   * and of one epoch the log that went furthest. The end shows that the node is making progress.
+   * Salvage goes first, the latest restore's before those whose histories it may have given up.
+   * Then comes what is later than the backup, an earlier restore's before one that may cover it. Of
+   * one epoch, the log that went furthest is first. The end shows that the node is making progress.
    */
   private ByteString bid(Findings found) {
+    boolean isSalvage = found.getSalvageCount() > 0;
+    Coverage coverage = found.getCoverage();
     return ByteString.copyFrom(
         ByteBuffer.allocate(5 * Integer.BYTES + Long.BYTES)
-            .putInt(found.getLater() ? 2 : 1)
-            .putInt(Integer.MAX_VALUE - found.getCoverage().getEpochsCount())
+            .putInt(isSalvage ? 3 : found.getLater() ? 2 : 1)
+            .putInt(
+                isSalvage
+                    ? Coverages.epochs(coverage)
+                    : Integer.MAX_VALUE - coverage.getEpochsCount())
             .putInt(found.getEnd().getTerm())
             .putLong(found.getEnd().getIndex())
             .putInt(settings.node())

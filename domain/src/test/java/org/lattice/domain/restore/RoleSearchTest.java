@@ -20,6 +20,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Denial;
 import org.lattice.domain.proto.LedgerProto.Order;
 import org.lattice.domain.proto.LedgerProto.Round;
+import org.lattice.domain.setup.Settings;
 import org.lattice.platform.Store;
 import org.lattice.platform.simulated.MemoryStore;
 import org.lattice.protocol.proto.FederationProto.Refusal;
@@ -121,19 +122,21 @@ class RoleSearchTest {
   }
 
   private Store after(int format, Command... log) {
-    Replayed replayed = new Replayed(store);
-    boolean whole =
-        replayed.replay(
-            "a.test",
-            new TestFederation(1).keyring("a.test"),
+    var entries =
+        new Replayed.Log(
+            0,
+            log.length,
             visitor -> {
               for (int i = 0; i < log.length; i++) {
                 Round round = Round.newBuilder().setFormat(format).addCommands(log[i]).build();
                 visitor.accept(round.toByteString(), i + 1);
               }
             });
-    assertThat(whole).isTrue();
-    return replayed;
+    Settings settings = Settings.of("a.test", 0, List.of());
+    Replayed replayed =
+        Replayed.of(settings, new TestFederation(1).keyring("a.test"), store, entries);
+    assertThat(replayed.isWhole()).isTrue();
+    return replayed.store();
   }
 
   private static List<String> found(Store backup, Store old) {

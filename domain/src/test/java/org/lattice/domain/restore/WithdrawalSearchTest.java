@@ -280,7 +280,12 @@ class WithdrawalSearchTest {
       old.open();
       OldShard root =
           OldShard.read(
-              "a.test", 0, OptionalInt.empty(), old, new TestFederation(1).keyring("a.test"));
+              "a.test",
+              0,
+              OptionalInt.empty(),
+              old,
+              new TestFederation(1).keyring("a.test"),
+              new MemorySpool());
       return Iterables.getOnlyElement(search.in(root, ImmutableRangeSet.of(Range.<Long>all())));
     }
   }

@@ -1,17 +1,20 @@
 package org.lattice.domain.erasure;
 
-import static java.util.Objects.requireNonNull;
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.lattice.document.Conversation;
+import org.lattice.document.ErasureMark;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.FoundRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
@@ -65,8 +68,7 @@ final class FoundBlankings implements Ledger.Listener {
 
   private void repeat(String id) {
     byte[] key = Keys.BLANKING_FOUND.of(id);
-    BlankingNotice found =
-        Stored.parse(BlankingNotice.parser(), requireNonNull(ledger.store().get(key)));
+    BlankingNotice found = FoundRows.of(ledger.store(), id);
     ConversationCopy copy = ledger.conversation(id);
     if (copy.isErased()
         || (copy.hosted() ? isErasedAgain(copy, found) : hasCaughtUp(copy, found))) {
@@ -92,15 +94,16 @@ final class FoundBlankings implements Ledger.Listener {
       return false;
     }
     List<Long> back =
-        found.getBlanking().getMessagesMap().keySet().stream()
-            .filter(
-                id -> document.message(id) != null && !document.erased().messages().containsKey(id))
+        found.getBlanking().getMessagesMap().entrySet().stream()
+            .filter(one -> isBack(document, one.getKey(), one.getValue()))
+            .map(Map.Entry::getKey)
             .sorted()
             .toList();
     if (!back.isEmpty()) {
       messages.mark(
           document,
           back,
+          ledger.format() >= Restores.WHOLE_FORMAT,
           refusal -> {
             if (refusal != null && resting.add(copy.id())) {
               term.loop().schedule(REFUSED_NANOS, () -> resting.remove(copy.id()));
@@ -108,5 +111,12 @@ final class FoundBlankings implements Ledger.Listener {
           });
     }
     return back.isEmpty();
+  }
+
+  /** One that was erased before may have been written in, and erased again. */
+  private static boolean isBack(Conversation document, long message, long erasedThrough) {
+    return document.message(message) != null
+        && document.erased().messages().getOrDefault(message, 0L) < erasedThrough
+        && !ErasureMark.isErased(document, message);
   }
 }

@@ -9,6 +9,7 @@ import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.FileCensus;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
@@ -74,7 +75,7 @@ final class MemberBlankings {
       follow(link, copy, row, notice);
     } else if (notice.hasBlanking()
         && notice.getReadable() < notice.getMark()
-        && copy.erasureMark() < notice.getMark()
+        && Erasures.isLaterMark(copy, notice.getMark(), ledger.format())
         && !copy.isErased()) {
       openAfterLeaving(link, copy, notice);
     }

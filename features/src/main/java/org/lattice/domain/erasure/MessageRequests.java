@@ -103,6 +103,7 @@ final class MessageRequests {
     mark(
         document,
         marks.getFirst(),
+        false,
         refused -> {
           if (refused == null) {
             int taken = marks.getFirst().size();
@@ -190,8 +191,16 @@ final class MessageRequests {
         : ledger.documents().of(copy);
   }
 
-  /** Logs a mark of as many of them as fit in one. {@code applied} gets its refusal, if any. */
-  void mark(Conversation document, List<Long> messages, Consumer<@Nullable Refusal> applied) {
+  /**
+   * Logs a mark of as many of them as fit in one. {@code applied} gets its refusal, if any.
+   *
+   * @param repeated after a restore, which may have lost the raise that left some member behind
+   */
+  void mark(
+      Conversation document,
+      List<Long> messages,
+      boolean repeated,
+      Consumer<@Nullable Refusal> applied) {
     String id = document.id();
     byte[] random = new byte[SALT_BYTES];
     term.loop().random().nextBytes(random);
@@ -200,6 +209,7 @@ final class MessageRequests {
     Order.Builder order =
         Order.newBuilder()
             .setDelta(salt.bytes())
+            .setRepeated(repeated)
             .addAllErases(ErasureMark.fitting(document, messages));
     term.time().stamp(order, document.keyTimeMillis());
     marking.add(id);

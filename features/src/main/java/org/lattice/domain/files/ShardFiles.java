@@ -122,6 +122,12 @@ public final class ShardFiles implements Feature {
                     .thenApply(_ -> kept));
   }
 
+  /** Gives a file that is due its bytes, which had been counted against a quota before. */
+  public CompletableFuture<?> supply(FileId id, String name, long size, Pieces source) {
+    var terms = new Upload.Terms(id.conversation(), FileStore.PAID, name, size, id.digest(), true);
+    return parts.calls().follow(Upload.run(parts.loop(), files, terms, source));
+  }
+
   /** What a successor of this domain's continues, and whether it has that one's files yet. */
   public CompletableFuture<Inheritance> inheritance(String successor, String reader) {
     return heirlooms.inheritance(successor, reader);

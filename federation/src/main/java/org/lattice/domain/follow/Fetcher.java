@@ -156,6 +156,14 @@ public final class Fetcher {
     List.copyOf(fetches.values()).forEach(this::end);
   }
 
+  /** Asks for no more of one conversation. */
+  public void abandon(String conversation) {
+    Fetch fetch = fetches.get(conversation);
+    if (fetch != null) {
+      end(fetch);
+    }
+  }
+
   /** Nobody waits for a {@code bulk} one. */
   public void segment(ReceivedSegment received, boolean bulk) {
     Segment segment = received.segment();

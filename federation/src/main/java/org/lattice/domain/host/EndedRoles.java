@@ -167,27 +167,24 @@ public final class EndedRoles implements Ledger.Listener {
 
   private void listDoubts(
       Conversation document, Collection<LastRole> lost, List<Lowerings.Change> changes) {
-    Set<Op> ops = changes.stream().flatMap(change -> change.ops().stream()).collect(toSet());
+    Set<String> changed =
+        changes.stream()
+            .filter(change -> !Names.isServer(change.author()))
+            .map(Lowerings.Change::subject)
+            .collect(toSet());
     for (LastRole last : lost) {
-      String address = last.getAddress();
-      Role role = Lowerings.role(last);
-      if (Lowerings.rank(role) >= Lowerings.rank(Lowerings.roleIn(document, address))) {
-        continue;
-      }
-      boolean made =
-          ops.contains(
-              role == null ? Lowerings.ending(address) : new Op.SetParticipant(address, role));
-      if (last.getInDoubt() || !made) {
-        String banned = Controls.bannedBy(address);
-        String what = banned != null ? "banned" : role == null ? "removed" : "demoted";
+      String subject = last.getAddress();
+      boolean made = changed.contains(subject);
+      if (Lowerings.isDue(document, last) && (last.getInDoubt() || !made)) {
+        String banned = Controls.bannedBy(subject);
+        String what = Lowerings.role(last) == null ? "removed" : "demoted";
+        what = banned != null ? "banned" : Lowerings.isSwitch(subject) ? "set" : what;
         String reason =
             made
                 ? what + " again, though that may have been undone on purpose"
                 : what + " in old data, but nobody here may repeat that";
-        term.rounds()
-            .add(
-                Stored.write(
-                    Doubts.ofRole(requireNonNullElse(banned, address), document.id(), reason)));
+        Row doubt = Doubts.ofPart(requireNonNullElse(banned, subject), document.id(), reason);
+        term.rounds().add(Stored.write(doubt));
       }
     }
   }

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Group;
+import org.lattice.document.HistoryChoice;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Restriction;
+import org.lattice.document.Retention;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
 import org.lattice.document.Standing;
@@ -33,8 +35,11 @@ import org.lattice.domain.proto.WithdrawalsProto.LastRole;
  * but that the heirs of an owner who steps down are named again.
  */
 public final class Lowerings {
+  /** Stands among the controls' keys for an owner's choice to hide the past. */
+  public static final String HIDING = "!history";
+
   /** The host can write only in the names of its own users. */
-  record Change(String author, List<Op> ops) {}
+  record Change(String author, String subject, List<Op> ops) {}
 
   private final String domain;
   private final Function<String, Standing> truth;
@@ -71,7 +76,7 @@ public final class Lowerings {
     // Those who can make a change go last, so that they can make the others first.
     List<LastRole> lower =
         lost.values().stream()
-            .filter(last -> rank(last) < rank(roleIn(document, last.getAddress())))
+            .filter(last -> isDue(document, last))
             .sorted(
                 Comparator.comparing((LastRole last) -> Names.isAt(last.getAddress(), domain))
                     .thenComparingInt(last -> rank(document.role(last.getAddress()))))
@@ -113,10 +118,10 @@ public final class Lowerings {
    */
   private void lower(LastRole last) {
     String address = last.getAddress();
-    if (Controls.bannedBy(address) != null) {
+    if (isSwitch(address)) {
       author(last, true)
-          .filter(_ -> isRaised)
-          .ifPresent(by -> changes.add(new Change(by, List.of(ending(address)))));
+          .filter(_ -> isRaised || address.equals(HIDING))
+          .ifPresent(by -> changes.add(new Change(by, address, turningOn(address, by))));
       return;
     }
     boolean closes = role(last) == null && roles.size() == 1;
@@ -144,10 +149,13 @@ public final class Lowerings {
     if (role == null) {
       author
           .or(() -> Optional.of(address).filter(this::mayWrite))
-          .ifPresent(by -> add(by, address, null, ending(address)));
-    } else {
+          .ifPresent(by -> add(by, address, null, new Op.RemoveParticipant(address)));
+    } else if (roles.containsKey(address)) {
       author.ifPresent(
           by -> add(by, address, role, RoleChangeMark.OP, new Op.SetParticipant(address, role)));
+    } else if (!last.getInDoubt()) {
+      // In doubt it could let in someone who is in none of the groups.
+      author.ifPresent(by -> add(by, address, role, new Op.SetParticipant(address, role)));
     }
   }
 
@@ -170,7 +178,7 @@ public final class Lowerings {
   }
 
   private void add(String author, String address, @Nullable Role role, Op... ops) {
-    changes.add(new Change(author, List.of(ops)));
+    changes.add(new Change(author, address, List.of(ops)));
     set(address, role);
   }
 
@@ -192,19 +200,28 @@ public final class Lowerings {
     return Names.isAt(participant, domain) && !Group.is(participant);
   }
 
-  /** A ban's key stands for a reader, whom setting it removes. */
-  public static @Nullable Role roleIn(Conversation document, String subject) {
-    String person = Controls.bannedBy(subject);
-    if (person == null) {
-      return document.role(subject);
+  /** Whether the document gives more than that change left. */
+  static boolean isDue(Conversation document, LastRole last) {
+    String subject = last.getAddress();
+    if (isSwitch(subject)) {
+      return role(last) == null && !document.attributes().containsKey(subject);
     }
-    return Controls.isBanned(document, person) ? null : Role.READER;
+    boolean mayBeMember = role(last) != null && !Group.is(subject);
+    return rank(last) < rank(mayBeMember ? document.mostRole(subject) : document.role(subject));
   }
 
-  /** What leaves it with no role. */
-  static Op ending(String subject) {
-    String person = Controls.bannedBy(subject);
-    return person == null ? new Op.RemoveParticipant(subject) : Controls.ban(person, true);
+  /**
+   * Whether a subject is {@link #HIDING}, or the key of a control that takes something away while
+   * it is set. It stands for a reader, whom setting it removes.
+   */
+  public static boolean isSwitch(String subject) {
+    return Controls.isKey(subject) && !subject.equals(Retention.KEY);
+  }
+
+  private static List<Op> turningOn(String subject, String owner) {
+    return subject.equals(HIDING)
+        ? HistoryChoice.HIDDEN.by(owner)
+        : List.of(new Op.SetAttribute(subject, "1"));
   }
 
   static @Nullable Role role(LastRole last) {

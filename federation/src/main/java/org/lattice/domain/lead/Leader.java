@@ -236,6 +236,7 @@ public final class Leader implements Ledger.Listener {
     switch (command.getKindCase()) {
       case ORDER -> order(command);
       case HOLD -> hold(command.toBuilder().clearToken().build());
+      case APPEND -> term.rounds().add(withRecency(command));
       case CHECKED -> term.rounds().addUnhurried(command, null);
       case SPLIT ->
           term.rounds()
@@ -262,6 +263,15 @@ public final class Leader implements Ledger.Listener {
     if (takes(command)) {
       accountCheck.write(command);
     }
+  }
+
+  /** For history that a restore has found in some node's old data. */
+  private Command withRecency(Command append) {
+    Command.Builder dated = append.toBuilder();
+    String host = Names.hostOf(append.getConversation());
+    dated.getAppendBuilder().setRecency(time.estimate(host, append.getAppend().getTimeMs()));
+    var _ = time.reserve();
+    return dated.build();
   }
 
   /** Logs a command's rows in an entry of their own, if the rows that it expects are still so. */

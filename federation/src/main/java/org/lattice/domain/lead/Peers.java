@@ -29,6 +29,7 @@ import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Need;
 import org.lattice.domain.ledger.ReadAhead;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Signing;
 import org.lattice.domain.ledger.Stored;
@@ -145,7 +146,7 @@ final class Peers implements Outside, Links.Handler {
     sweep();
     audiences.start();
     fellows.start(termNumber, arrivals);
-    links.claim(ledger.keys().peers(), termNumber);
+    Restores.afterWithdrawing(term, () -> links.claim(ledger.keys().peers(), termNumber));
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.lattice.domain.host.Publisher;
 import org.lattice.domain.host.ReceivedSubmission;
 import org.lattice.domain.inner.HomeLink;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.LedgerProto.Health;
 import org.lattice.domain.recovery.Recovery;
@@ -37,7 +38,8 @@ final class ThroughHome implements Outside, HomeLink.User {
 
   @Override
   public void start(long termNumber, Health before) {
-    homeLink.start(termNumber, parts.listen(neighbours));
+    Restores.afterWithdrawing(
+        parts.term(), () -> homeLink.start(termNumber, parts.listen(neighbours)));
   }
 
   @Override

@@ -32,6 +32,7 @@ final class Branch {
   private BranchEnd end = new BranchEnd(0, 0, null);
   private boolean endCounts;
   private CoveredHeads heads = new CoveredHeads();
+  private BlankedMessages blanked = new BlankedMessages();
 
   /**
    * The last version that both have, the follower's hashes of it and the next, and their segment.
@@ -57,6 +58,11 @@ final class Branch {
 
   CoveredHeads heads() {
     return heads;
+  }
+
+  /** Null unless it has been read from the start to a head that counts. */
+  @Nullable BlankedMessages blanked() {
+    return start == 0 && endCounts ? blanked : null;
   }
 
   /** False if the key of its last head had ended. */
@@ -104,6 +110,7 @@ final class Branch {
         reached = 0;
         seam = new Seam(0);
         heads = new CoveredHeads();
+        blanked = new BlankedMessages();
         return;
       }
       if (parts) {
@@ -117,6 +124,7 @@ final class Branch {
       }
     }
     heads.read(segment, counts, nowNanos);
+    blanked.read(segment);
     if (parting == null) {
       seam.read(segment);
     }

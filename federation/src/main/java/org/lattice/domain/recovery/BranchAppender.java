@@ -1,8 +1,10 @@
 package org.lattice.domain.recovery;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.lattice.domain.follow.Appender;
 import org.lattice.domain.follow.CoveredHeads;
 import org.lattice.domain.follow.FetchParts;
@@ -23,6 +25,11 @@ import org.lattice.protocol.Signatures;
 final class BranchAppender extends Appender {
   /** By conversation, the follower's history, while it is being held against ours. */
   final Map<String, Branch> branches = new HashMap<>();
+
+  /**
+   * Conversations of which it has the end without our signature, as when a raise left it behind.
+   */
+  final Set<String> unsigned = new HashSet<>();
 
   /** By conversation, what its last branch showed of heads whose key had ended. */
   private final Map<String, CoveredHeads> readAhead = new LruMap<>(Fetcher.MOST_FETCHES);
@@ -49,6 +56,10 @@ final class BranchAppender extends Appender {
       boolean hurried)
       throws BadHistoryException {
     Segment segment = received.segment();
+    if (segment.head() == null) {
+      unsigned.add(copy.id());
+      return Outcome.CONFLICTS;
+    }
     Branch branch = branches.get(copy.id());
     if (branch != null) {
       return segment.end() > branch.reached() ? read(copy, received, branch) : Outcome.KNOWN;

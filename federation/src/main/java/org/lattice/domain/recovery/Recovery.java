@@ -4,6 +4,7 @@ import static org.lattice.domain.schedule.Nanos.MILLI;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,15 +14,18 @@ import java.util.function.Predicate;
 import org.lattice.domain.follow.FetchParts;
 import org.lattice.domain.follow.ReceivedSegment;
 import org.lattice.domain.ledger.ConversationCopy;
+import org.lattice.domain.ledger.FoundRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.link.PeerChannels;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.Segment;
+import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 import org.lattice.protocol.proto.FederationProto.Packet;
 import org.lattice.trust.Keyring;
 
@@ -49,6 +53,7 @@ public final class Recovery implements Ledger.Listener {
   private final Alarm look;
   private final Map<String, Witness> witnesses = new LinkedHashMap<>();
   private final Set<String> logged = new HashSet<>();
+  private final Map<String, BlankingNotice> erased = new HashMap<>();
   private boolean active;
 
   /** {@code reportedElsewhere} says whether the hosted shards have all that a peer holds. */
@@ -68,7 +73,7 @@ public final class Recovery implements Ledger.Listener {
     this.look = new Alarm(term.loop(), this::look);
     this.active = term.ledger().isRecovering();
     if (active) {
-      look.after(0);
+      Restores.afterWithdrawing(term, () -> look.after(0));
     }
   }
 
@@ -159,6 +164,7 @@ public final class Recovery implements Ledger.Listener {
       active = false;
       witnesses.values().forEach(witness -> witness.fetcher.close());
       witnesses.clear();
+      erased.clear();
     }
   }
 
@@ -184,10 +190,22 @@ public final class Recovery implements Ledger.Listener {
   /** Takes the next step with a peer. Returns whether that was the last. */
   private boolean hear(String peer) {
     Witness witness =
-        witnesses.computeIfAbsent(peer, _ -> new Witness(term, fetching, links.to(peer), cuts));
+        witnesses.computeIfAbsent(
+            peer, _ -> new Witness(term, fetching, links.to(peer), cuts, this::noteErased));
     witness.settle(id -> witnesses.values().stream().anyMatch(other -> other.isSupplying(id)));
     witness.askForMore();
     return witness.isDone();
+  }
+
+  /** Two witnesses may each show some before either's row is applied. */
+  private void noteErased(String conversation, Map<Long, Long> messages) {
+    BlankingNotice.Builder found = BlankingNotice.newBuilder();
+    found.getBlankingBuilder().putAllMessages(messages);
+    BlankingNotice all =
+        FoundRows.union(
+            FoundRows.of(term.ledger().store(), conversation),
+            erased.merge(conversation, found.build(), FoundRows::union));
+    term.rounds().add(Stored.write(FoundRows.row(conversation, all)));
   }
 
   private boolean awaitElsewhere(String peer) {

@@ -4,7 +4,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
 import org.lattice.document.Names;
 import org.lattice.domain.follow.FetchParts;
@@ -13,6 +15,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Hallmarks;
 import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.protocol.proto.FederationProto.Head;
 import org.lattice.protocol.proto.FederationProto.Listing;
@@ -35,7 +38,9 @@ final class Witness implements Fetcher.Owner {
   private final LeaderTerm term;
   private final Histories histories;
   private final Cuts cuts;
+  private final BiConsumer<String, Map<Long, Long>> foundErased;
   private final Map<String, Branch> branches;
+  private final Set<String> unsigned;
 
   /** The listed heads that are not yet known to be in our history, or to have been given up. */
   private final Map<String, Head> open = new LinkedHashMap<>();
@@ -47,13 +52,21 @@ final class Witness implements Fetcher.Owner {
   private boolean asking;
   private boolean listed;
 
-  Witness(LeaderTerm term, FetchParts fetching, PeerChannel link, Cuts cuts) {
+  /** {@code foundErased} hears of a conversation's messages that must be erased again. */
+  Witness(
+      LeaderTerm term,
+      FetchParts fetching,
+      PeerChannel link,
+      Cuts cuts,
+      BiConsumer<String, Map<Long, Long>> foundErased) {
+    this.foundErased = foundErased;
     this.term = term;
     this.histories = term.ledger().histories();
     this.link = link;
     this.cuts = cuts;
     BranchAppender appender = new BranchAppender(term, fetching, link);
     this.branches = appender.branches;
+    this.unsigned = appender.unsigned;
     this.fetcher = new Fetcher(term, fetching, link, term.ledger().domain(), this, appender);
   }
 
@@ -96,7 +109,9 @@ final class Witness implements Fetcher.Owner {
 
   /** The log has dropped a segment of the conversation, which may have been this follower's. */
   void misfit(ConversationCopy copy) {
-    if (!branches.containsKey(copy.id()) && fetcher.hasProposed(copy)) {
+    if (copy.isErased()) {
+      fetcher.misfit(copy); // That ends its fetch.
+    } else if (!branches.containsKey(copy.id()) && fetcher.hasProposed(copy)) {
       link.blame(copy.id() + ": the history after version " + copy.version() + " does not apply");
       fetcher.misfit(copy);
     }
@@ -119,6 +134,13 @@ final class Witness implements Fetcher.Owner {
    * Takes the next step for each listed head. A branch is judged once it is not {@code growing}.
    */
   void settle(Predicate<String> growing) {
+    for (String id : unsigned) {
+      link.blame(id + ": holds its last versions without our signature, so they are not taken");
+      fetcher.abandon(id);
+      branches.remove(id);
+      open.remove(id);
+    }
+    unsigned.clear();
     open.values()
         .removeIf(
             head ->
@@ -129,13 +151,18 @@ final class Witness implements Fetcher.Owner {
 
   private boolean settles(Head head, Predicate<String> growing) {
     ConversationCopy copy = term.ledger().conversation(head.getConversation());
+    if (copy.isErased()) {
+      branches.remove(copy.id());
+      return true; // It takes no more history, though this follower may keep more.
+    }
     Branch branch = branches.get(copy.id());
     if (branch == null) {
-      if (holds(copy, head)) {
+      boolean held = holds(copy, head);
+      if (held && !showsLostErasure(copy, head)) {
         return true;
       }
       if (!fetcher.hasProposed(copy)) {
-        long last = Math.min(head.getVersion(), copy.version());
+        long last = held ? 0 : Math.min(head.getVersion(), copy.version());
         branches.put(copy.id(), new Branch(term.ledger(), Math.max(0, last - 1)));
         var _ = fetcher.named(head, false);
       }
@@ -145,7 +172,10 @@ final class Witness implements Fetcher.Owner {
     if (common >= 0) {
       Hallmarks hallmarks = term.ledger().hallmarks();
       BranchEnd ours = BranchEnd.of(histories.after(copy, copy.version() - 1), hallmarks);
-      boolean later = branch.endCounts() && branch.end().supersedes(ours, hallmarks);
+      boolean later =
+          branch.endCounts()
+              && (Restores.areUnsure(term.ledger(), copy.id(), common)
+                  || branch.end().supersedes(ours, hallmarks));
       if (!later && !ours.supersedes(branch.end(), hallmarks)) {
         if (disputed.add(copy.id())) {
           link.blame(
@@ -164,11 +194,26 @@ final class Witness implements Fetcher.Owner {
       }
     }
     branches.remove(copy.id());
-    if (common >= 0 || branch.isWithin(copy)) {
+    if (common >= 0) {
+      return true;
+    }
+    if (branch.isWithin(copy)) {
+      noteErased(copy.id(), branch.blanked());
       return true;
     }
     var _ = fetcher.named(head, false); // Our history has changed meanwhile.
     return false;
+  }
+
+  /** A former member's history ends within a span, so the mark must have come later. */
+  private static boolean showsLostErasure(ConversationCopy copy, Head head) {
+    return Blanks.isStandIn(head.getHash()) && copy.erasureMark() <= head.getVersion();
+  }
+
+  private void noteErased(String id, @Nullable BlankedMessages blanked) {
+    if (blanked != null && !blanked.found().isEmpty()) {
+      foundErased.accept(id, blanked.found());
+    }
   }
 
   private boolean holds(ConversationCopy copy, Head head) {

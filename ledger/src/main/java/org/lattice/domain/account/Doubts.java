@@ -20,12 +20,13 @@ public final class Doubts {
   /**
    * One case.
    *
-   * @param subject a locked account's name, or {@code ADDRESS in CONVERSATION}
+   * @param subject a locked account's name, or {@code PART in CONVERSATION}
    */
   public record Doubt(String subject, String reason) {}
 
-  public static Row ofRole(String address, String conversation, String reason) {
-    return row(address + IN + conversation, reason);
+  /** {@code part} is an address, or what else of the conversation may not be as it was. */
+  public static Row ofPart(String part, String conversation, String reason) {
+    return row(part + IN + conversation, reason);
   }
 
   /** Those after a subject, in order. */
@@ -56,7 +57,7 @@ public final class Doubts {
   /** Rows that take some of the roles off the list. An account leaves it with its lock. */
   public static List<Row> dismissals(Store store, int limit) {
     return Stored.names(store, Keys.DOUBT.of()).stream()
-        .filter(subject -> subject.contains("@"))
+        .filter(subject -> subject.contains(IN))
         .limit(limit)
         .map(Doubts::settled)
         .toList();

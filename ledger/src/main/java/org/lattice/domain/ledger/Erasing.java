@@ -10,6 +10,7 @@ import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.proto.RecordsProto.ErasureStep;
+import org.lattice.domain.proto.WithdrawalsProto.KeptBefore;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 import org.lattice.protocol.proto.FederationProto;
@@ -113,6 +114,11 @@ final class Erasing {
     if (copy.hosted()) {
       row.getErasureBuilder().setVersion(copy.version);
       copy.members.domains().forEach(member -> row.putHeard(member, ErasureState.PENDING));
+      KeptBefore restored = KeptRows.of(ledger.store(), copy.id());
+      restored.getMembersList().forEach(member -> row.putHeard(member, ErasureState.PENDING));
+      if (row.getOwnersCount() == 0) {
+        row.addAllOwners(restored.getOwnersList());
+      }
       row.removeHeard(ledger.domain());
     } else {
       row.putHeard(ledger.domain(), ErasureState.PENDING);

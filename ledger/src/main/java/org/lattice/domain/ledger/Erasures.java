@@ -92,6 +92,15 @@ public final class Erasures {
     return !after(Keys.ERASURE_FOUND, "", 1).isEmpty();
   }
 
+  /**
+   * Whether a host's word on a mark replaces the copy's own. A domain that has left never gets its
+   * marks, and a host that has been restored may repeat one at a lower version.
+   */
+  public static boolean isLaterMark(ConversationCopy copy, long mark, int format) {
+    return mark > copy.erasureMark
+        || (format >= Restores.WHOLE_FORMAT && mark > copy.version && mark < copy.erasureMark);
+  }
+
   /** Whether a restore has brought back messages of it that are known to be erased. */
   public static boolean isBack(Ledger ledger, String conversation) {
     return ledger.cache().restores().any()
@@ -117,7 +126,11 @@ public final class Erasures {
     if (row.getStage() == ErasureStage.DROPPED) {
       return scrubs().getFinished() >= row.getScrub() ? ErasureState.ERASED : ErasureState.ERASING;
     }
-    return LegalHolds.cover(store, conversation, row.getClosedMs(), provenMillis)
+    return KeptRows.keep(
+            store,
+            conversation,
+            before -> before.getDroppedCreatedMs() == row.getErasure().getCreatedMs(),
+            () -> LegalHolds.cover(store, conversation, row.getClosedMs(), provenMillis))
         ? ErasureState.KEPT
         : ErasureState.PENDING;
   }
@@ -130,6 +143,11 @@ public final class Erasures {
 
   /** Null unless messages of it are erased, and it is not. */
   public @Nullable BlankingRow ofMessages(String conversation) {
+    return ofMessages(store, conversation);
+  }
+
+  /** The same, in a store that no ledger has open. */
+  public static @Nullable BlankingRow ofMessages(Store store, String conversation) {
     byte[] row = store.get(Keys.BLANKING.of(conversation));
     return row == null ? null : Stored.parse(BlankingRow.parser(), row);
   }
@@ -154,7 +172,11 @@ public final class Erasures {
       case SCRUBBED -> ErasureState.ERASED;
       case DROPPED -> ErasureState.ERASING;
       case HIDDEN, UNRECOGNIZED ->
-          LegalHolds.cover(store, conversation, markedMillis, provenMillis)
+          KeptRows.keep(
+                  store,
+                  conversation,
+                  before -> before.getDroppedMark() == row.getMark(),
+                  () -> LegalHolds.cover(store, conversation, markedMillis, provenMillis))
               ? ErasureState.KEPT
               : ErasureState.PENDING;
     };

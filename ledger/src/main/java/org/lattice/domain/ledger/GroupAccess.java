@@ -3,6 +3,7 @@ package org.lattice.domain.ledger;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,10 +192,15 @@ public final class GroupAccess {
       return;
     }
     String inviter = version.writer().author();
-    boolean allowed = copy.hosted() || GroupRows.mayInvite(store, group, inviter);
+    var row = GroupInvitation.newBuilder().setInviter(inviter).setVersion(version.number());
     byte[] key = Keys.GROUP_INVITATION.of(copy.id(), group);
-    if (allowed || store.get(key) != null) {
-      var row = GroupInvitation.newBuilder().setInviter(inviter).setVersion(version.number());
+    byte[] known = store.get(key);
+    // A restore may have found this very invitation in old data, from before the inviters changed.
+    boolean allowed =
+        copy.hosted()
+            || GroupRows.mayInvite(store, group, inviter)
+            || Arrays.equals(known, row.build().toByteArray());
+    if (allowed || known != null) {
       store.write(new Store.Batch().put(key, row.setLapsed(!allowed).build().toByteArray()));
       copy.groups = null;
       inUse = true;

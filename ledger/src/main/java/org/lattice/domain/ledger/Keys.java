@@ -281,6 +281,13 @@ public enum Keys {
   PARKED(0xc0, Owner.CONVERSATION),
   /** Such a conversation, log index, place: a Round with one of its commands since. */
   PARKED_COMMAND(0xc1, Owner.CONVERSATION, Holds.TEXT),
+  /**
+   * Hosted conversation, after a restore: the version after which its history came from the end of
+   * an old log, which may not have been committed.
+   */
+  UNSURE(0xd8, Owner.CONVERSATION),
+  /** Conversation that old data showed a restore as erased: KeptBefore. */
+  KEPT_BEFORE(0xd9, Owner.CONVERSATION),
   /** Stopped conversation: nothing. */
   STOPPED('x', Owner.CONVERSATION),
   /** No parts, while recovering from a backup; and each peer that has since reported: nothing. */
@@ -331,6 +338,11 @@ public enum Keys {
   /** Whether the key is one of this table's. */
   public boolean has(ByteString key) {
     return key.byteAt(0) == (byte) letter;
+  }
+
+  /** Whether each of its keys begins with a conversation. */
+  public boolean isByConversation() {
+    return owner == Owner.CONVERSATION;
   }
 
   public Holds holds() {

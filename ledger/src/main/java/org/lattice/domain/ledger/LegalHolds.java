@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import com.google.common.primitives.Longs;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -64,9 +65,20 @@ public final class LegalHolds {
             && provenMillis
                 < WrongClocks.latestAt(store, erasedMillis, provenMillis)
                     + TimeUnit.DAYS.toMillis(days))
-        || store.get(Keys.LEGAL_HOLD.of(conversation)) != null
         || Stored.names(store, Keys.LEGAL_HOLD.of()).stream()
-            .anyMatch(subject -> subject.contains("@") && tookPart(store, conversation, subject));
+            .anyMatch(subject -> names(store, subject, conversation));
+  }
+
+  /** The subjects of those that cover it, or that would for some days. */
+  public static List<String> covering(Store store, String conversation) {
+    return Stored.names(store, Keys.LEGAL_HOLD.of()).stream()
+        .filter(subject -> subject.equals(EVERYTHING) || names(store, subject, conversation))
+        .toList();
+  }
+
+  private static boolean names(Store store, String subject, String conversation) {
+    return subject.equals(conversation)
+        || (subject.contains("@") && tookPart(store, conversation, subject));
   }
 
   private static boolean tookPart(Store store, String conversation, String address) {

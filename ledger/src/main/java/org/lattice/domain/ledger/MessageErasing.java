@@ -88,7 +88,7 @@ final class MessageErasing {
   void apply(BlankingStep step) {
     BlankingRow before = row();
     if (step.hasOpen()) {
-      if (copy.version > 0 && step.getMark() > copy.erasureMark) {
+      if (copy.version > 0 && Erasures.isLaterMark(copy, step.getMark(), effects.format)) {
         open(step.getMark());
       }
       return;

@@ -1,11 +1,14 @@
 package org.lattice.domain.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
@@ -13,6 +16,7 @@ import org.lattice.document.ErasureMark;
 import org.lattice.document.Group;
 import org.lattice.document.LevelWish;
 import org.lattice.document.Levels;
+import org.lattice.document.Limits;
 import org.lattice.document.Names;
 import org.lattice.document.NoRoomException;
 import org.lattice.document.Op;
@@ -29,6 +33,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * One log entry's deltas for one hosted conversation: each gets the next version, or is refused.
  */
 final class Ordering {
+  /** After a stand-in, no hash can confirm a guess. */
+  private static final ByteString PLAIN_SALT = ByteString.copyFrom(new byte[1]);
+
   private final Effects effects;
   private final Ledger ledger;
   private final ConversationCopy copy;
@@ -37,6 +44,9 @@ final class Ordering {
   private List<Version> ordered = new ArrayList<>(0);
 
   private long orderedBytes;
+
+  /** What they are chained to, if the copy has only a stand-in for that. */
+  private @Nullable ByteString afterHash;
 
   Ordering(Effects effects) {
     this.effects = effects;
@@ -52,6 +62,14 @@ final class Ordering {
     Conversation document = ledger.documents().of(copy);
     if (delta.number() != document.lastNumber(delta.writer()) + 1) {
       return; // A repeat, or early: its sender tries again until the history shows it.
+    }
+    if (effects.format >= Restores.WHOLE_FORMAT && Blanks.isStandIn(document.hash())) {
+      try {
+        endSpan(document, order);
+      } catch (Refusal refusal) {
+        refuse(delta, refusal, order.getTimeMs());
+        return;
+      }
     }
     if (order.getErasesCount() > 0) {
       erase(document, delta, order);
@@ -113,7 +131,9 @@ final class Ordering {
       }
       var _ = ErasureMark.after(document, messages, document.version() + 2);
       if (document.level() < Levels.SECOND) {
-        Raising.check(ledger, document, salt, new LevelWish(Levels.SECOND, false));
+        if (!order.getRepeated()) {
+          Raising.check(ledger, document, salt, new LevelWish(Levels.SECOND, false));
+        }
         raise(document, order);
       }
       addOwn(document, salt, order);
@@ -122,6 +142,32 @@ final class Ordering {
     } catch (Refusal refusal) {
       refuse(salt, refusal, order.getTimeMs());
     }
+  }
+
+  /**
+   * A recovery has ended on a former member's blank versions. Followers let only a mark come after
+   * those, and its salt and raise must be blank too.
+   */
+  private void endSpan(Conversation document, Order order) throws Refusal {
+    document.rebaseAsSecondRelease(false);
+    if (document.level() < Levels.SECOND) {
+      addBlank(document, Levels.raise(document), order);
+      Raising.review(effects, document.participants().keySet());
+    }
+    long writer = Limits.MAX_INTEGER - document.version();
+    addBlank(document, ErasureMark.salt(document, writer, PLAIN_SALT), order);
+    afterHash = document.hash();
+    addOwn(document, ErasureMark.mark(document, List.of()), order);
+  }
+
+  private void addBlank(Conversation document, Delta delta, Order order) throws Refusal {
+    Entry blank =
+        Blanks.of(document.order(delta, order.getTimeMs(), order.getKeyTimeMs()), _ -> false);
+    add(
+        document,
+        new Version(document.version(), blank, blank.hashAfter(copy.hash()), null),
+        document.domains());
+    closeSegment();
   }
 
   private void addOwn(Conversation document, Delta delta, Order order) throws Refusal {
@@ -141,14 +187,17 @@ final class Ordering {
 
   private void add(
       Conversation document, Entry entry, @Nullable Proof proof, Set<String> domainsBefore) {
-    Version version = new Version(document.version(), entry, document.hash(), proof);
+    add(document, new Version(document.version(), entry, document.hash(), proof), domainsBefore);
+  }
+
+  private void add(Conversation document, Version version, Set<String> domainsBefore) {
     ordered.add(version);
     copy.lastHashes.add(version.number(), version.hash());
     if (effects.format >= 3 && Restores.lieBetween(copy.freshIndex, effects.index)) {
       copy.freshVersion = version.number();
       copy.freshIndex = effects.index;
     }
-    orderedBytes += entry.bytes().size();
+    orderedBytes += version.entry().bytes().size();
     if (copy.members.lagBehind(document, domainsBefore)) {
       updateMembers(document);
     }
@@ -275,7 +324,9 @@ final class Ordering {
 
   void closeSegment() {
     if (!ordered.isEmpty()) {
-      effects.extend(new Segment(copy.id(), copy.hash(), ordered, null), true);
+      effects.extend(
+          new Segment(copy.id(), requireNonNullElse(afterHash, copy.hash()), ordered, null), true);
+      afterHash = null;
       ordered = new ArrayList<>(0);
       orderedBytes = 0;
     }

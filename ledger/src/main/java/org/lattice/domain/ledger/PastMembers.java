@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Group;
 import org.lattice.document.Names;
@@ -69,12 +70,17 @@ public final class PastMembers {
   /** Rows that say all that a store of any format knows of an account, for those groups. */
   public static List<Row> rowsOf(Store store, Map<String, GroupRow> published, String name) {
     List<Row> rows = new ArrayList<>(List.of(row(name, COMPLETE)));
-    published.values().stream()
+    joinings(store, published, name).forEach(rows::add);
+    return rows;
+  }
+
+  /** The same, without saying that they are all. */
+  public static Stream<Row> joinings(Store store, Map<String, GroupRow> groups, String name) {
+    return groups.values().stream()
         .map(GroupRow::getDirectoryId)
         .filter(id -> !id.isEmpty())
         .filter(joined(store, name))
-        .forEach(id -> rows.add(row(name, id)));
-    return rows;
+        .map(id -> row(name, id));
   }
 
   /** Tests a group's id in the directory. */

@@ -1,5 +1,7 @@
 package org.lattice.domain.ledger;
 
+import static org.lattice.domain.schedule.Nanos.MILLI;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -15,6 +17,10 @@ import org.lattice.replication.log.Position;
  * no surer, since that domain may have been restored too, or hold what an earlier restore began.
  */
 public final class Restores {
+  /** From this one on, a restore takes old data's histories, and mends an erasure that it cuts. */
+  public static final int WHOLE_FORMAT = 7;
+
+  private static final long LOOK_NANOS = 20 * MILLI;
   private static final long NEVER = Long.MAX_VALUE;
   private static final ByteString KEY = Stored.wrap(Keys.RESTORED.of());
 
@@ -40,6 +46,24 @@ public final class Restores {
   /** Whether some restored node may yet log more access that had ended since the backup. */
   public static boolean areWithdrawing(Ledger ledger) {
     return ledger.store().get(Keys.WITHDRAWING.of()) != null;
+  }
+
+  /** Runs a task once that is over, so that old data is heard before any other domain. */
+  public static void afterWithdrawing(LeaderTerm term, Runnable task) {
+    if (areWithdrawing(term.ledger())) {
+      term.loop().schedule(LOOK_NANOS, () -> afterWithdrawing(term, task));
+    } else {
+      task.run();
+    }
+  }
+
+  /**
+   * Whether the hosted versions after this one came from the end of an old log, which may not have
+   * been committed.
+   */
+  public static boolean areUnsure(Ledger ledger, String conversation, long version) {
+    byte[] row = ledger.store().get(Keys.UNSURE.of(conversation));
+    return row != null && version >= Longs.fromByteArray(row);
   }
 
   void open() {

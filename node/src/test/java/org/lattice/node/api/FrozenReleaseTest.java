@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,7 +103,7 @@ class FrozenReleaseTest {
           chain.add(open.register(Files.newInputStream(dir.resolve(backup))));
         }
         NodeConfig config = NodeConfig.read(deployment.nodeConfig("a.test", node));
-        var _ = BackupFile.restore(config, chain, true, _ -> {});
+        var _ = BackupFile.restore(config, chain, new BackupFile.Choices(true, Set.of()), _ -> {});
       }
     }
 

@@ -8,10 +8,12 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ class RestoredAccessTest {
   private Program alice;
   private Program ann;
   private Program dave;
+  private Set<String> leftOut = Set.of();
 
   @BeforeEach
   void share(@TempDir Path dir) throws Exception {
@@ -171,8 +174,10 @@ class RestoredAccessTest {
     reader.steadily("GET " + PAD, "").ok();
   }
 
-  @Test
-  void participantsEndAsTheyLastWereThroughTwoRestores() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void participantsEndAsTheyLastWereThroughTwoRestores(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     Program erin = Program.signUp(domain, "erin");
     give(alice, erin, "editor");
     byte[] backup = backup();
@@ -234,6 +239,7 @@ class RestoredAccessTest {
 
   @Test
   void whatWasLostBeforeTheBackupIsNotRepeated() throws Exception {
+    leaveOut(true);
     Program erin = Program.signUp(domain, "erin");
     byte[] first = backup();
     restore(first);
@@ -249,8 +255,10 @@ class RestoredAccessTest {
     assertThat(roles()).contains("erin@a.test owner");
   }
 
-  @Test
-  void anotherDomainsOwnerStaysDemoted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherDomainsOwnerStaysDemoted(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     String bob = "PUT " + PAD + "/participants/bob@b.test";
     alice.call(bob, "{'role':'owner'}").ok();
     byte[] backup = backup();
@@ -275,8 +283,11 @@ class RestoredAccessTest {
     enabled.call("GET " + PAD).ok();
   }
 
-  @Test
-  void aRemovalStandsWhoseAuthorsAccountIsNewerThanTheBackup() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovalStandsWhoseAuthorsAccountIsNewerThanTheBackup(boolean withoutHistory)
+      throws Exception {
+    leaveOut(withoutHistory);
     byte[] backup = backup();
     Program newcomer = Program.signUp(domain, "newcomer");
     give(alice, newcomer, "owner");
@@ -321,8 +332,10 @@ class RestoredAccessTest {
     assertThat(ann.through(emptied.url()).call("GET " + PAD).status()).isEqualTo(404);
   }
 
-  @Test
-  void aSecondRestoreLetsNobodyBackIn() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondRestoreLetsNobodyBackIn(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     Program erin = Program.signUp(domain, "erin");
     byte[] backup = backup();
     give(alice, erin, "editor");
@@ -337,6 +350,7 @@ class RestoredAccessTest {
 
   @Test
   void whatWasRefusedStaysUndone() throws Exception {
+    leaveOut(true);
     byte[] backup = backup();
     remove(alice, dave).ok();
     String typo = "PUT " + PAD + "/participants/nobody@a.test";
@@ -445,6 +459,7 @@ class RestoredAccessTest {
 
   @Test
   void anInvitationThatIsSentAgainDoesNotUndoItsRemoval() throws Exception {
+    leaveOut(true);
     Program erin = Program.signUp(domain, "erin");
     byte[] backup = backup();
     String invite = "PUT " + PAD + "/participants/" + erin.address();
@@ -462,6 +477,7 @@ class RestoredAccessTest {
 
   @Test
   void anOwnerWhoseInvitationWasGivenUpIsNotNamedLater() throws Exception {
+    leaveOut(true);
     Program erin = Program.signUp(domain, "erin");
     give(alice, ann, "owner");
     byte[] backup = backup();
@@ -491,6 +507,7 @@ class RestoredAccessTest {
 
   @Test
   void aRemovalThatIsOlderThanTheBackupIsNotRepeated() throws Exception {
+    leaveOut(true);
     byte[] first = backup();
     for (int i = 0; i < 5; i++) {
       alice.call("POST " + PAD + "/messages", "{'text':'so this branch is the longer'}").ok();
@@ -674,6 +691,11 @@ class RestoredAccessTest {
     assertThat(signIn("the password in the list")).isBetween(200, 299);
   }
 
+  /** The restore then loses the later versions, and must repeat what they took away. */
+  private void leaveOut(boolean pad) {
+    leftOut = pad ? Set.of("a.test/pad") : Set.of();
+  }
+
   private Program reader() throws Exception {
     return alice.bearing(
         alice.call("POST tokens", "{'label':'page','access':'read'}").ok().at("/token"));
@@ -748,9 +770,9 @@ class RestoredAccessTest {
     domain.nodes().forEach(node -> node.process().kill());
     List<Path> unreadable = new ArrayList<>();
     for (LocalNode node : domain.nodes()) {
-      unreadable.addAll(
-          BackupFile.restore(node.config(), new ByteArrayInputStream(backup), keepTokens)
-              .unreadable());
+      List<InputStream> files = List.of(new ByteArrayInputStream(backup));
+      var choices = new BackupFile.Choices(keepTokens, leftOut);
+      unreadable.addAll(BackupFile.restore(node.config(), files, choices, _ -> {}).unreadable());
       node.process().start();
     }
     return unreadable;

@@ -2,6 +2,8 @@ package org.lattice.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
@@ -84,9 +86,11 @@ class RestoredStreamTest {
     }
   }
 
+  /** Without old data, so that versions are lost. */
   private static void restore(LocalDomain domain, byte[] backup) throws Exception {
     domain.nodes().forEach(node -> node.process().kill());
     for (LocalNode node : domain.nodes()) {
+      MoreFiles.deleteRecursively(node.dataDir(), RecursiveDeleteOption.ALLOW_INSECURE);
       BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true);
       node.process().start();
     }

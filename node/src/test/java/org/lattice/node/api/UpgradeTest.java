@@ -112,6 +112,7 @@ class UpgradeTest {
           "Now: db is down",
           "alice at home, first",
           "bob held, first",
+          "alice at home, second",
           "bob held, second");
       String more = "POST conversations/" + bobs + "/messages?wait=60";
       LocalNode node = both.nodes().getFirst();
