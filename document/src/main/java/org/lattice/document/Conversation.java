@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +25,10 @@ public final class Conversation extends Document implements Roster {
   private static final int EMPTY_BYTES = 900;
   private static final int MESSAGE_BYTES = 260;
   private static final int EDITOR_BYTES = 80;
+
+  /** Far more than a host lets a conversation have. Every snapshot and save repeats them all. */
+  private static final long MOST_SHOWN_EDITOR_BYTES = 128 << 20;
+
   private static final int WORK_PER_BYTE = 3;
   private static final int WRITER_BULK = 64;
   private static final int MOST_WITH_GROUPS = 1_000_000;
@@ -34,6 +39,7 @@ public final class Conversation extends Document implements Roster {
   private final String id;
   private Head head;
   private long work;
+  private long editorBytes;
   private long mostBulk = Long.MAX_VALUE;
   private long mostLooseBytes = Long.MAX_VALUE;
 
@@ -163,6 +169,9 @@ public final class Conversation extends Document implements Roster {
    * Any edit can split runs, so the answer says nothing about room to grow.
    */
   public boolean fitsIn(long bytes) {
+    if (editorBytes > Math.min(bytes, MOST_SHOWN_EDITOR_BYTES)) {
+      return false;
+    }
     if (bulk() <= bytes) {
       return true;
     }
@@ -358,14 +367,50 @@ public final class Conversation extends Document implements Roster {
 
   void changed(long message, String address, long timeMillis) {
     if (get(message).changedBy(address, timeMillis)) {
-      footprint.add(EDITOR_BYTES + address.length());
+      countEditor(address);
     }
+  }
+
+  private void countEditor(String address) {
+    footprint.add(EDITOR_BYTES + address.length());
+    editorBytes += EDITOR_BYTES + address.length();
+  }
+
+  /** What the messages' lists of {@linkplain Authorship editors} weigh together. */
+  public long editorBytes() {
+    return editorBytes;
+  }
+
+  /** The most that a user's delta can add to the {@link #editorBytes}. Cheap for a keystroke. */
+  public long editorGrowth(Delta delta) {
+    String author = delta.writer().author();
+    List<Op> ops = delta.ops();
+    // A message that is not here yet may be another's, unless this delta adds it.
+    Set<Long> counted = ops.size() == 1 ? null : new HashSet<>();
+    long messages = 0;
+    for (int i = 0; i < ops.size(); i++) {
+      Op op = ops.get(i);
+      long changed =
+          switch (op) {
+            case Op.Edit edit -> edit.message();
+            case Op.DeleteMessage delete -> delete.id();
+            case Op.AddMessage add -> add.id();
+            default -> 0;
+          };
+      if (changed != 0
+          && (counted == null || counted.add(changed))
+          && !(op instanceof Op.AddMessage)) {
+        Message message = find(changed);
+        messages += message == null || !message.isBy(author) ? 1 : 0;
+      }
+    }
+    return messages * (EDITOR_BYTES + author.length());
   }
 
   /** Adds a new message to the footprint. */
   void count(Message message) {
     footprint.add(MESSAGE_BYTES + message.info.author().length());
-    message.editors.forEach(editor -> footprint.add(EDITOR_BYTES + editor.length()));
+    message.editors.forEach(this::countEditor);
     message.items.countIn(footprint);
   }
 

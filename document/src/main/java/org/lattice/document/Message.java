@@ -58,10 +58,15 @@ final class Message {
     return new Authorship(editors, changedMillis);
   }
 
+  /** Whether they are its author, or one of its editors. */
+  boolean isBy(String address) {
+    return address.equals(info.author()) || editors.contains(address);
+  }
+
   /** Returns whether that makes one more editor. */
   boolean changedBy(String address, long timeMillis) {
     changedMillis = timeMillis;
-    if (address.equals(info.author()) || editors.contains(address)) {
+    if (isBy(address)) {
       return false;
     }
     editors = ImmutableSet.<String>builder().addAll(editors).add(address).build();

@@ -101,6 +101,7 @@ final class Intake implements Rounds.Source {
 
   private final RoundSpacing spacing;
 
+  private final EditorRoom editorRoom = new EditorRoom();
   private final Stage waits;
   private final Commons.Stake stake;
 
@@ -131,8 +132,11 @@ final class Intake implements Rounds.Source {
 
   private record Key(String conversation, WriterId writer) {}
 
-  /** {@code work} is what a delta takes besides its size, counted as so many more bytes. */
-  private record Waiting(Order order, long work) {
+  /**
+   * {@code work} is what a delta takes besides its size, counted as so many more bytes. {@code
+   * editorBytes} is what it has of the {@link EditorRoom}.
+   */
+  private record Waiting(Order order, long work, long editorBytes) {
     long cost() {
       return order.getDelta().size() + work;
     }
@@ -263,7 +267,12 @@ final class Intake implements Rounds.Source {
     queue.proposed = Math.max(queue.proposed, saved);
     queue.received = Math.max(queue.received, saved);
     long number = delta.number();
+    String author = delta.writer().author();
+    long editors = number > queue.received ? document.editorGrowth(delta) : 0;
     Refusal excess = number > queue.received ? Excess.of(delta) : null;
+    if (excess == null) {
+      excess = EditorRoom.refusal(document, author, editors);
+    }
     if (excess != null) {
       if (number == saved + 1) {
         refuse(copy, delta, excess);
@@ -279,7 +288,8 @@ final class Intake implements Rounds.Source {
     if (number > queue.received
         && number <= queue.proposed + MOST_AHEAD
         && !queue.waiting.containsKey(number)
-        && hasRoom(queue, number)) {
+        && hasRoom(queue, number)
+        && editorRoom.take(document, author, editors)) {
 
       Order.Builder order = order(delta, document.keyTimeMillis());
       if (proof != null) {
@@ -291,7 +301,7 @@ final class Intake implements Rounds.Source {
             .filter(group -> document.role(group) != null)
             .forEach(order::addGroups);
       }
-      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta)));
+      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta), editors));
       waits.begin(delta.writer().id() + number);
       Tracing.mark(term.loop(), Probe.LINED_UP, delta);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
@@ -546,12 +556,17 @@ final class Intake implements Rounds.Source {
         restingFor = new Key(queue.conversation, queue.writer);
         rest.after(restNanos);
       }
-      Waiting next = take(queue);
+      Waiting next = poll(queue);
       queue.proposed++;
       waits.end(queue.writer.id() + queue.proposed);
       term.rounds().traced().add(Sampling.id(queue.writer.id(), queue.proposed));
       added += next.cost();
-      term.rounds().add(command(queue.conversation, next.order()));
+      term.rounds()
+          .add(
+              command(queue.conversation, next.order()),
+              next.editorBytes() == 0
+                  ? null
+                  : () -> editorRoom.release(queue.conversation, next.editorBytes()));
     }
     if (added > 0) {
       queue.progressNanos = term.loop().nanos();
@@ -598,7 +613,14 @@ final class Intake implements Rounds.Source {
     }
   }
 
+  /** For a delta that will not be ordered. */
   private Waiting take(WriterQueue queue) {
+    Waiting next = poll(queue);
+    editorRoom.release(queue.conversation, next.editorBytes());
+    return next;
+  }
+
+  private Waiting poll(WriterQueue queue) {
     Waiting next = queue.waiting.pollFirstEntry().getValue();
     count(queue, -next.order().getDelta().size() - DELTA_OVERHEAD_BYTES);
     return next;
