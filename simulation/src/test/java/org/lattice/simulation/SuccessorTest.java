@@ -123,6 +123,28 @@ class SuccessorTest extends CallStory {
   }
 
   @Test
+  void aLetterKeepsMoreAttributesThanOneStepHoldsUnlessFormatsHaveHeapedThem() {
+    Attributes most = numbered("a");
+    alice.edit(editor -> editor.insert(1, 0, "ab", most));
+    alice.edit(editor -> editor.format(1, 1, 1, numbered("b")).format(1, 1, 1, numbered("c")));
+    federation.runFor(ofSeconds(5));
+    Successor successor = successor(null);
+    assertThat(answer(successor.run())).isEqualTo("ok");
+
+    var spans = await(reads(BOB).document(successor.id(), copy -> copy.spans(1)));
+    assertThat(spans.getFirst().attributes().asMap())
+        .containsAllEntriesOf(most.asMap())
+        .containsKey("copied");
+    assertThat(spans.get(1).text()).startsWith("b");
+    assertThat(spans.get(1).attributes()).isEqualTo(Attributes.NONE);
+  }
+
+  private static Attributes numbered(String prefix) {
+    return Attributes.of(
+        IntStream.range(0, 64).boxed().collect(Collectors.toMap(n -> prefix + n, _ -> "1")));
+  }
+
+  @Test
   void withoutAKeyItWorksWhileARecoveryWaitsForTheHost() {
     ByteString backup = backUp(B);
     federation.linkDown(A);

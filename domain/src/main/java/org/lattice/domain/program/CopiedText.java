@@ -1,10 +1,15 @@
 package org.lattice.domain.program;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.lattice.document.Attachment;
 import org.lattice.document.Attributes;
 import org.lattice.document.Copied;
@@ -26,6 +31,13 @@ final class CopiedText {
   private static final int BATCH_BYTES = Limits.DELTA_BYTES / 2;
 
   private static final int MOST_ATTRIBUTE_BYTES = Limits.DELTA_BYTES / 4;
+
+  /** With the two that a copy adds, they fit an insert and one format. */
+  private static final int MOST_ATTRIBUTES = 2 * Limits.ATTRIBUTES - 2;
+
+  private static final Pattern READ_IN_INSERTS =
+      Pattern.compile("mention|silent|reply|file(-(name|type|size|width|height))?");
+
   private static final int PIECE_CHARS = Limits.DELTA_BYTES / 16;
   private static final int OP_BYTES = 32;
 
@@ -67,13 +79,33 @@ final class CopiedText {
     for (Span piece : Copied.mark(pieces, message).reversed()) {
       int attributeBytes = piece.attributes().weight();
       weight += piece.text().codePoints().count() * (Limits.ITEM_WEIGHT + attributeBytes);
+      List<Attributes> parts = inSteps(piece.attributes());
+      Step insert = new Step.Insert(0, piece.text(), parts.getFirst());
       add(
-          new Op.Edit(message.id(), List.of(new Step.Insert(0, piece.text(), piece.attributes()))),
+          new Op.Edit(message.id(), List.of(insert)),
           OP_BYTES + Utf8.encodedLength(piece.text()) + attributeBytes);
+      for (Attributes rest : parts.subList(1, parts.size())) {
+        Step format = new Step.Format(0, insert.count(), rest);
+        batches.getLast().add(new Op.Edit(message.id(), List.of(format)));
+        bytes += OP_BYTES;
+      }
     }
     if (message.deleted()) {
       add(new Op.DeleteMessage(message.id()), OP_BYTES);
     }
+  }
+
+  /** An item may have more than one step holds, be it only with those that a copy adds. */
+  private static List<Attributes> inSteps(Attributes all) {
+    if (all.size() <= Limits.ATTRIBUTES) {
+      return List.of(all);
+    }
+    Map<String, String> values = all.asMap();
+    List<String> keys = new ArrayList<>(values.keySet());
+    keys.sort(Comparator.comparing(key -> !READ_IN_INSERTS.matcher(key).matches()));
+    return Lists.partition(keys, Limits.ATTRIBUTES).stream()
+        .map(some -> Attributes.of(Maps.filterKeys(values, some::contains)))
+        .toList();
   }
 
   private void add(Op op, int opBytes) {
@@ -89,6 +121,7 @@ final class CopiedText {
     // Formats can heap more attributes on an item than any one delta holds.
     Attributes attributes =
         span.attributes().weight() > MOST_ATTRIBUTE_BYTES
+                || span.attributes().size() > MOST_ATTRIBUTES
             ? Attributes.NONE
             : Mentions.silenced(span.attributes());
     String text = span.text();
