@@ -1,12 +1,15 @@
 package org.lattice.document;
 
-/** A conversation is within the {@link Limits}, but too large for this server's memory. */
+/**
+ * A conversation is within the {@link Limits}, but this server cannot load it: mostly for lack of
+ * memory.
+ */
 public final class NoRoomException extends RuntimeException {
   public NoRoomException(String conversation) {
-    super(
-        conversation + " is too large for a node's memory, which its operator can raise",
-        null,
-        false,
-        false);
+    this(conversation, "is too large for a node's memory, which its operator can raise");
+  }
+
+  public NoRoomException(String conversation, String why) {
+    super(conversation + " " + why, null, false, false);
   }
 }

@@ -41,6 +41,9 @@ public final class Refusal extends Exception {
   /** The delta would pass one of the {@link Limits}. */
   public static final String TOO_LARGE = "too_large";
 
+  /** A bug kept the host from applying the delta, or one that came with it. */
+  public static final String HOST_FAILED = "host_failed";
+
   /** An entry's rebased operations or time are not what a correct host records. */
   public static final String BAD_ENTRY = "bad_entry";
 

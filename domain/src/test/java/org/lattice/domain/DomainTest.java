@@ -109,6 +109,14 @@ class DomainTest {
     public void fork(Fork fork) {}
 
     @Override
+    public void reopen(long appliedIndex) {}
+
+    @Override
+    public long appliedBefore() {
+      return 0;
+    }
+
+    @Override
     public Backup backup() {
       throw new UnsupportedOperationException();
     }

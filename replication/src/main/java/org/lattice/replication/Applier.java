@@ -93,6 +93,12 @@ final class Applier {
     settle(applied);
   }
 
+  /** The state machine has been closed at the held entry, and goes on from the settled one. */
+  void rewind() {
+    held = false;
+    applied = settled.index();
+  }
+
   boolean isWaiting() {
     return waiting;
   }

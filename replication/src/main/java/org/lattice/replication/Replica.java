@@ -170,6 +170,16 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public void reopen(long appliedIndex) {
+    requireNonNull(running).reopen(appliedIndex);
+  }
+
+  @Override
+  public long appliedBefore() {
+    return requireNonNull(running).appliedBefore();
+  }
+
+  @Override
   public void stepDown() {
     Running current = current();
     if (current != null) {

@@ -49,6 +49,18 @@ public interface ReplicatedLog {
   void fork(Fork fork);
 
   /**
+   * For the end of {@link StateMachine#apply}, when its memory can no longer be trusted. The state
+   * machine is closed, the store is made durable, and the entries after the settled one are applied
+   * again. This node goes on voting meanwhile, and neither serves nor leads.
+   *
+   * @param appliedIndex the last entry that it applied in full
+   */
+  void reopen(long appliedIndex);
+
+  /** A state machine before the present one may have applied the entries up to this. */
+  long appliedBefore();
+
+  /**
    * Freezes the store as it is now. No log goes with it, so the state machine must have written
    * everything.
    *
@@ -135,7 +147,8 @@ public interface ReplicatedLog {
     }
 
     /**
-     * The store is about to be replaced or forked. Forget everything; waiting barriers are dropped.
+     * The store is about to be replaced, forked or opened again. Forget everything; waiting
+     * barriers are dropped.
      */
     void close();
   }

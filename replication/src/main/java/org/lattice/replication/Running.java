@@ -65,14 +65,20 @@ final class Running implements Member.Owner, Donor.Owner {
   private long stalledNanos;
   private final Alarm resume;
 
-  /** How often the state machine has been closed for a fork. */
-  private int forks;
+  /** How often the state machine has been closed, for a fork or to be opened again. */
+  private int closings;
+
+  /** See {@link ReplicatedLog#appliedBefore}. */
+  private long appliedBefore;
+
+  /** The entry at which the state machine last asked to be opened again. */
+  private long reopenedAt;
 
   /**
-   * The log's end when the last fork was done. The state machine that was opened then has proposed
-   * none of that, so in that term it leads only once all of it is applied.
+   * The log's end when the state machine was last opened again. That one has proposed none of that,
+   * so in that term it leads only once all of it is applied.
    */
-  private Position forkedEnd = Position.START;
+  private Position openedEnd = Position.START;
 
   /**
    * @param rebuild runs after the scope has ended
@@ -90,6 +96,7 @@ final class Running implements Member.Owner, Donor.Owner {
     resume = new Alarm(scope, this::advance);
     state = recovered.state;
     log = recovered.log;
+    appliedBefore = log.last();
     member = new Member(scope, state, log, this);
     retention = new Retention(scope, settings, log, member);
     applier = new Applier(scope, settings, log, member, retention, recovered.settled);
@@ -115,10 +122,10 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   void barrier(Runnable task) {
-    int before = forks;
+    int before = closings;
     member.barrier(
         () -> {
-          if (forks == before) {
+          if (closings == before) {
             task.run();
           }
         });
@@ -142,7 +149,7 @@ final class Running implements Member.Owner, Donor.Owner {
     AtomicBoolean made = new AtomicBoolean();
     afterApplying =
         () -> {
-          forks++;
+          closings++;
           machine.close();
           scope.inBackground(
               () -> made.set(fork.copy(prepare)),
@@ -168,16 +175,51 @@ final class Running implements Member.Owner, Donor.Owner {
     scope.storage().store().write(fork.parentRows());
     applier.release();
     fork.done(childIsHeir ? scope.bequeath() : null);
-    forkedEnd = new Position(log.last(), member.term());
+    openAgain();
+  }
+
+  void reopen(long appliedIndex) {
+    applier.hold();
+    reopenedAt = applier.applied();
+    appliedBefore = Math.max(appliedBefore, appliedIndex);
+    afterApplying =
+        () -> {
+          closings++;
+          machine.close();
+          scope.inBackground(
+              scope.storage().store()::flush,
+              () -> {
+                applier.rewind();
+                openAgain();
+              });
+        };
+  }
+
+  long appliedBefore() {
+    return appliedBefore;
+  }
+
+  private void openAgain() {
+    openedEnd = new Position(log.last(), member.term());
     machine.open(applier.applied());
     published = null;
     advance();
   }
 
+  /** Whether it has yet to apply again what it had applied. */
+  private boolean isRewound() {
+    return applier.applied() < reopenedAt;
+  }
+
+  private boolean isServing() {
+    return member.isServing() && !isRewound();
+  }
+
   private boolean isLeading() {
     return member.isLeading()
+        && !isRewound()
         && !applier.isHeld()
-        && (member.term() != forkedEnd.term() || applier.applied() >= forkedEnd.index());
+        && (member.term() != openedEnd.term() || applier.applied() >= openedEnd.index());
   }
 
   /** If so, only the reports of a new start can tell. A later era has this node rebuilt anyway. */
@@ -228,10 +270,11 @@ final class Running implements Member.Owner, Donor.Owner {
   }
 
   Status status() {
-    return applier.isHeld()
-        ? new Status(member.term(), member.leader(), false, false, "splitting")
-        : new Status(
-            member.term(), member.leader(), isLeading(), member.isServing(), member.describe());
+    if (applier.isHeld() || isRewound()) {
+      String why = applier.applied() <= reopenedAt ? "opening again" : "splitting";
+      return new Status(member.term(), member.leader(), false, false, why);
+    }
+    return new Status(member.term(), member.leader(), isLeading(), isServing(), member.describe());
   }
 
   long eraId() {
@@ -306,7 +349,7 @@ final class Running implements Member.Owner, Donor.Owner {
     return DumpBlock.Head.newBuilder()
         .setSettledIndex(applier.settled().index())
         .setSettledTerm(applier.settled().term())
-        .setAppliedIndex(applier.applied())
+        .setAppliedIndex(Math.max(applier.applied(), reopenedAt))
         .setFormat(SettledMark.format(scope.storage().store()))
         .setEra(state.era())
         .setOrigin(state.origin())
@@ -368,7 +411,7 @@ final class Running implements Member.Owner, Donor.Owner {
             || published.term() != member.term()
             || published.leader() != member.leader()
             || published.leading() != isLeading()
-            || published.serving() != member.isServing())) {
+            || published.serving() != isServing())) {
       published = status();
       logger.info(
           "Term {}, leader {}, {}: {}",

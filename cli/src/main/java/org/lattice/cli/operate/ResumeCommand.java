@@ -6,7 +6,10 @@ import org.lattice.node.NodeConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "resume", description = "Follow a conversation again after it stopped at a fork.")
+@Command(
+    name = "resume",
+    description =
+        "Go on with a conversation that stopped at a fork, or was parked after an internal error.")
 public final class ResumeCommand extends DomainCommand {
   @Parameters(paramLabel = "CONVERSATION", description = "As lattice status names it.")
   private String conversation;
@@ -14,7 +17,7 @@ public final class ResumeCommand extends DomainCommand {
   @Override
   int run(NodeConfig config) throws IOException {
     servingNode(config).resume(Spellings.conversation(conversation));
-    out().println("Resumed. It stops again if its host's history still conflicts with ours.");
+    out().println("Resumed. It stops again if the conflict or the error comes again.");
     return 0;
   }
 }

@@ -298,6 +298,16 @@ public final class Post implements ReplicatedLog {
   }
 
   @Override
+  public void reopen(long appliedIndex) {
+    replica.reopen(appliedIndex);
+  }
+
+  @Override
+  public long appliedBefore() {
+    return replica.appliedBefore();
+  }
+
+  @Override
   public Backup backup() {
     return replica.backup();
   }

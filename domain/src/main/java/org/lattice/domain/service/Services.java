@@ -18,9 +18,11 @@ import org.lattice.domain.inbox.Places;
 import org.lattice.domain.lead.Agreement;
 import org.lattice.domain.lead.Leader;
 import org.lattice.domain.lead.Leadership;
+import org.lattice.domain.lead.ParkedConversations;
 import org.lattice.domain.ledger.Auditor;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Parking;
 import org.lattice.domain.ledger.SignerPrechecks;
 import org.lattice.domain.muster.Muster;
 import org.lattice.domain.people.Contacts;
@@ -73,6 +75,7 @@ public final class Services {
   private final Rewinds rewinds;
   private final BackgroundWork background;
   private final Agreement agreement;
+  private final ParkedConversations parked;
   private final Upgrade upgrade;
   private final Environment environment;
   private final ShardCalls shardCalls;
@@ -168,6 +171,7 @@ public final class Services {
     Pusher pusher = new Pusher(scope, ledger, calls, leadership::send, environment.pushes());
     ReplicatedLog log = environment.log();
     agreement = new Agreement(settings, scope, log, ledger, leadership, statusChanged);
+    parked = new ParkedConversations(settings, scope, log, ledger, leadership, agreement);
     features =
         List.of(
             mapLog,
@@ -175,6 +179,7 @@ public final class Services {
             files,
             erasures,
             agreement,
+            parked,
             upgrade,
             splitter,
             placer,
@@ -244,6 +249,10 @@ public final class Services {
   /** See {@link Upgrade#finish}. */
   public CompletableFuture<List<Integer>> finishUpgrade() {
     return calls.follow(upgrade.finish());
+  }
+
+  public ParkedConversations parked() {
+    return parked;
   }
 
   public SharedAccounts sharedAccounts() {
@@ -338,16 +347,27 @@ public final class Services {
 
   public void apply(long index, byte[] entry) {
     Leader leader = leadership.leader();
-    Split split = ledger.apply(index, entry);
+    ReplicatedLog log = environment.log();
+    Split split;
+    try {
+      split = ledger.apply(index, entry);
+    } catch (Parking.Fault fault) {
+      scope.survive(fault);
+      ledger.parking().note(fault, log.appliedBefore());
+      log.reopen(ledger.appliedIndex());
+      return;
+    }
     if (leader != null) {
       leader.roundApplied();
     }
     if (split != null) {
       sessions.endForSplit();
       ledger.cache().flushAll();
-      environment
-          .log()
-          .fork(new ShardFork(split, index, ledger.holding(), environment.neighbours()));
+      log.fork(new ShardFork(split, index, ledger.holding(), environment.neighbours()));
+    } else if (ledger.callsForFreshStart()) {
+      ledger.cache().flushAll();
+      log.settled(index);
+      log.reopen(index);
     }
   }
 
@@ -367,6 +387,8 @@ public final class Services {
       balance.heard(sibling, note.getNodeLoad());
     } else if (note.getSplitCount() > 0) {
       agreement.heard(sibling, note.getSplitList());
+    } else if (note.getParkedCount() + note.getWentOnCount() > 0) {
+      parked.heard(sibling, note);
     } else if (note.hasGivenPage()) {
       inboxes.givenPages().keep(note.getGivenPage());
     } else {

@@ -135,6 +135,14 @@ public final class Agreement implements Feature, Ledger.Listener {
     }
   }
 
+  /** For a conversation that this node has parked, and whose heads it does not compare. */
+  void setDiverged(String conversation, boolean diverged) {
+    ledger.divergences().set(conversation, diverged);
+    if (hasDiverged() != hadDiverged) {
+      report.after(0);
+    }
+  }
+
   private boolean hasDiverged() {
     return !ledger.divergences().conversations().isEmpty();
   }
@@ -155,6 +163,11 @@ public final class Agreement implements Feature, Ledger.Listener {
     }
     for (int i = 0; i < HEADS_PER_STEP && !unlogged.isEmpty(); i++) {
       String id = unlogged.remove();
+      if (ledger.parking().has(id)) {
+        uncompared.remove(
+            id); // A sibling that has more of it must not take this head for the truth.
+        continue;
+      }
       ConversationCopy copy = ledger.cache().glance(id);
       LeadersHead.Builder head =
           LeadersHead.newBuilder()

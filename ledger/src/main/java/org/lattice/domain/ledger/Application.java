@@ -42,6 +42,11 @@ final class Application {
     return startVersion;
   }
 
+  /** Another has had so many commands for this conversation, at the same log index. */
+  void skipHolds(int commands) {
+    holds = commands;
+  }
+
   void apply(Command command) {
     if (copy.isErased() && !command.hasErasure() && !command.hasLeadersHead()) {
       erasing().turnDown(command);
@@ -70,6 +75,7 @@ final class Application {
         closeSegment();
         new MessageErasing(effects).apply(command.getBlanking());
       }
+      case UNPARK -> {} // It came twice.
       case ROWS, SPLIT, KIND_NOT_SET ->
           throw new IllegalStateException("unknown command at " + effects.index);
     }

@@ -8,8 +8,9 @@ import org.lattice.domain.proto.LedgerProto.LeadersHead;
 import org.lattice.platform.Store;
 
 /**
- * The hosted conversations of which this node holds another history than a leader has logged. Only
- * a bug can cause one. The list outlasts a restart, and neither history is changed.
+ * The hosted conversations of which this node holds another history than a leader has logged, and
+ * any that it has {@linkplain Parking parked} while a sibling went on. Only a bug can cause one.
+ * The list outlasts a restart, and neither history is changed.
  */
 public final class Divergences {
   private final Store store;
@@ -45,9 +46,14 @@ public final class Divergences {
         copy.version >= head.getVersion()
             && Blanks.agree(histories.hashAt(copy, head.getVersion()), head.getHash())
             && (copy.version == head.getVersion() || copy.changedIndex > head.getAppliedIndex());
-    if (same ? conversations.remove(copy.id()) : conversations.add(copy.id())) {
-      byte[] key = Keys.DIVERGED.of(copy.id());
-      store.write(same ? new Store.Batch().delete(key) : new Store.Batch().put(key, Keys.NOTHING));
+    set(copy.id(), !same);
+  }
+
+  public void set(String conversation, boolean differs) {
+    if (differs ? conversations.add(conversation) : conversations.remove(conversation)) {
+      byte[] key = Keys.DIVERGED.of(conversation);
+      store.write(
+          differs ? new Store.Batch().put(key, Keys.NOTHING) : new Store.Batch().delete(key));
     }
   }
 }

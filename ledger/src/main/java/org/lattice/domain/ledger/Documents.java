@@ -34,6 +34,7 @@ public final class Documents {
   private final ConversationCache cache;
   private final Histories histories;
   private final Signatures signatures;
+  private final Parking parking;
 
   /** By id and stored version, for the few whose weight does not tell. */
   private final Map<String, Boolean> readable = new LruMap<>(MOST_MEASURED);
@@ -77,7 +78,13 @@ public final class Documents {
     }
   }
 
-  Documents(Store store, ConversationCache cache, Histories histories, Signatures signatures) {
+  Documents(
+      Store store,
+      ConversationCache cache,
+      Histories histories,
+      Signatures signatures,
+      Parking parking) {
+    this.parking = parking;
     this.store = store;
     this.cache = cache;
     this.histories = histories;
@@ -100,8 +107,14 @@ public final class Documents {
     return document;
   }
 
-  /** False for one that was stored by a node with much more memory, and would end this one. */
+  /**
+   * False for one that was stored by a node with much more memory, and would end this one. Also for
+   * one that is {@linkplain Parking parked}.
+   */
   public boolean canLoad(ConversationCopy copy) {
+    if (parking.has(copy.id())) {
+      return false;
+    }
     boolean fits = fitsInMemory(copy);
     if (!fits) {
       tooLarge.put(copy.id(), true);
@@ -172,9 +185,14 @@ public final class Documents {
    * Checks the next segment of a followed history, or a part of a costly one. Returns whether more
    * remain.
    *
-   * @throws NoRoomException if this node has too little memory to show the conversation
+   * @throws NoRoomException if this node has too little memory to show the conversation, or has
+   *     parked it
    */
   public boolean advance(ConversationCopy copy) throws FailedCheck {
+    if (parking.has(copy.id())) {
+      throw new NoRoomException(
+          copy.id(), "is parked after an internal error, until its server's operator resumes it");
+    }
     if (isNotWorthLoading(copy) || !canLoad(copy)) {
       throw new NoRoomException(copy.id());
     }

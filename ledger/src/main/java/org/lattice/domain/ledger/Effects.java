@@ -272,6 +272,6 @@ final class Effects {
   }
 
   void announce(Consumer<Ledger.Listener> event) {
-    ledger.announce(event);
+    ledger.announce(copy, event);
   }
 }

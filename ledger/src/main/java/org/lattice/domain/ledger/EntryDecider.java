@@ -12,6 +12,7 @@ import org.lattice.domain.proto.LedgerProto.Round;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.ShardProto.Split;
 import org.lattice.domain.shard.ShardMap;
+import org.lattice.platform.StorageException;
 import org.lattice.platform.Store;
 
 /**
@@ -32,6 +33,11 @@ final class EntryDecider {
   private long unheardIndex;
   private long rowsThrough;
   private long historyEntries;
+
+  /** The conversation whose work is being done, and that a fault would park. */
+  private @Nullable String working;
+
+  private boolean hasUnparked;
 
   /** {@code store} reads and writes through {@code entryStore}. */
   EntryDecider(Ledger ledger, EntryStore entryStore, HeldRows store, ConversationCache cache) {
@@ -56,28 +62,47 @@ final class EntryDecider {
     return historyEntries;
   }
 
+  boolean hasUnparked() {
+    return hasUnparked;
+  }
+
   /**
    * Adds the copies that the entry has commands for. One whose commands used a shared row is stored
    * with the entry's rows, so that those commands are never applied again.
+   *
+   * @throws Parking.Fault if the work on one conversation throws. The store then has none of the
+   *     entry
    */
   @Nullable Split decide(long index, Round round, List<ConversationCopy> copies) {
-    return entryStore.<@Nullable Split>atomically(() -> applyCommands(index, round, copies));
+    try {
+      return entryStore.<@Nullable Split>atomically(() -> applyCommands(index, round, copies));
+    } catch (RuntimeException | StackOverflowError e) {
+      if (working == null || e instanceof StorageException) {
+        throw e;
+      }
+      throw new Parking.Fault(working, index, e);
+    }
   }
 
   private @Nullable Split applyCommands(long index, Round round, List<ConversationCopy> copies) {
     List<Command> commands = round.getCommandsList();
-    @Nullable ConversationCopy[] named = copies(commands);
+    @Nullable ConversationCopy[] named = copies(commands, index);
     Set<ConversationCopy> unrepeatable = new LinkedHashSet<>();
     Split split = null;
     for (int i = 0; i < named.length; i++) {
       Command command = commands.get(i);
       ConversationCopy copy = named[i];
+      working = command.hasRows() || command.hasSplit() ? null : command.getConversation();
       if (command.hasRows()) {
         if (!write(command.getRows().getRowsList(), round.getFormat(), index, i)) {
           continue;
         }
       } else if (command.hasSplit()) {
         split = isDue(command.getSplit()) ? command.getSplit() : split;
+      } else if (copy == null && ledger.parking().covers(command.getConversation(), index)) {
+        if (!applyToParked(command, index, i, round)) {
+          continue;
+        }
       } else if (copy == null) {
         continue; // It was on its way when its conversation moved. Its sender repeats it there.
       } else if (index > copy.storedIndex) {
@@ -98,6 +123,7 @@ final class EntryDecider {
       }
     }
     for (ConversationCopy copy : copies) {
+      working = copy.id();
       Application application = requireNonNull(copy.application);
       copy.application = null;
       long uses = entryStore.sharedUses();
@@ -108,6 +134,7 @@ final class EntryDecider {
       historyEntries += copy.version - application.startVersion();
       ledger.countOutbox(copy);
     }
+    working = null;
     unrepeatable.removeIf(copy -> !copy.dirty());
     if (!unrepeatable.isEmpty()) {
       unrepeatable.forEach(copy -> copy.hurried = true);
@@ -117,21 +144,42 @@ final class EntryDecider {
     return split;
   }
 
+  /** Returns whether the command ended the parking. The entry's later ones are then dropped. */
+  private boolean applyToParked(Command command, long index, int place, Round round) {
+    Parking parking = ledger.parking();
+    if (!parking.isEndedBy(command, index)) {
+      if (!command.hasUnpark() && !command.hasLeadersHead()) {
+        parking.setAside(command, index, place, round);
+      }
+      return false;
+    }
+    ConversationCopy copy = cache.get(command.getConversation());
+    parking.end(ledger, copy, index, command.getUnpark());
+    cache.touch(copy, index);
+    cache.flush(List.of(copy));
+    hasUnparked = true;
+    return true;
+  }
+
   /** One that is repeated or replayed finds its key gone. */
   private boolean isDue(Split split) {
     return split.getParent() == ledger.shard() && store.keys().canSplitAt(split.getKey());
   }
 
   /**
-   * Each command's copy, if this shard holds one. Looked up together, so that their waits for
-   * memory overlap.
+   * Each command's copy, if this shard holds one and has not parked it. Looked up together, so that
+   * their waits for memory overlap.
    */
-  private @Nullable ConversationCopy[] copies(List<Command> commands) {
+  private @Nullable ConversationCopy[] copies(List<Command> commands, long index) {
     @Nullable ConversationCopy[] copies = new ConversationCopy[commands.size()];
     for (int i = 0; i < copies.length; i++) {
       Command command = commands.get(i);
       String id = command.getConversation();
-      if (!command.hasRows() && !command.hasSplit() && store.holds(id)) {
+      if (!command.hasRows()
+          && !command.hasSplit()
+          && store.holds(id)
+          && !ledger.parking().covers(id, index)) {
+        working = id;
         copies[i] = command.hasLeadersHead() ? cache.glance(id) : cache.get(id);
       }
     }

@@ -60,8 +60,8 @@ public final class Ledger {
   private final GroupAccess groups;
   private final Erasures erasures;
   private final EntryDecider decider;
-  private final List<Listener> listeners = new ArrayList<>();
-  private final List<Consumer<Listener>> events = new ArrayList<>();
+  private final Parking parking;
+  private final Announcer announcer;
   private final Keyring trust;
   private final Counter signatureChecks;
 
@@ -155,8 +155,11 @@ public final class Ledger {
             store, blocks, signers, hallmarks, new ServedBlocks(loop, settings.commons()));
     this.cache = new ConversationCache(settings, loop, aside, store, histories, settled);
     this.nextEntry = new NextEntry(domain, readAhead, cache);
+    this.parking = new Parking(store);
+    this.announcer = new Announcer(loop);
     this.documents =
-        new Documents(store, cache, histories, requireNonNullElse(borrowed, signers.signatures()));
+        new Documents(
+            store, cache, histories, requireNonNullElse(borrowed, signers.signatures()), parking);
     this.twins = new Twins(domain, store, keyring, signers.signaturesForAnyThread());
     this.refusals = new Refusals(store);
     this.invitations = new Invitations(store);
@@ -177,6 +180,7 @@ public final class Ledger {
     store.open(aside);
     cache.restores().open();
     divergences.open();
+    parking.open();
     cache.applied(index, List.of());
     OutdatedDocuments.rebuild(this);
     for (String id : new TreeSet<>(Stored.names(store, Keys.OUTBOX.of()))) {
@@ -184,7 +188,11 @@ public final class Ledger {
     }
   }
 
-  /** Returns the split that this entry calls for, if any. The ledger must then be closed. */
+  /**
+   * Returns the split that this entry calls for, if any. The ledger must then be closed.
+   *
+   * @throws Parking.Fault if the entry cannot be applied to one conversation
+   */
   public @Nullable Split apply(long index, byte[] entry) {
     Round round = nextEntry.take(index, entry);
     Stored.checkFormat(round.getFormat());
@@ -194,19 +202,22 @@ public final class Ledger {
       SettledMark.raiseFormat(store, format);
       packer.formatIs(format);
     }
-    listeners.forEach(listener -> listener.applying(round));
+    announcer.applying(round);
     List<ConversationCopy> copies = new ArrayList<>(round.getCommandsCount());
     Split split = decider.decide(index, round, copies);
     appliedIndex = index;
-    for (Consumer<Listener> event : events) {
-      for (int i = 0; i < listeners.size(); i++) {
-        event.accept(listeners.get(i));
-      }
-    }
-    events.clear();
+    announcer.tellAll();
     cache.applied(index, copies);
     countSignatureChecks();
     return split;
+  }
+
+  /**
+   * Whether those who work on this ledger may have lost track of it, and should start afresh: a
+   * listener has thrown, or commands that the leader waits for were dropped by an unparking.
+   */
+  public boolean callsForFreshStart() {
+    return decider.hasUnparked() || announcer.callsForFreshStart();
   }
 
   public int shard() {
@@ -259,16 +270,16 @@ public final class Ledger {
   }
 
   public void listen(Listener listener) {
-    listeners.add(listener);
+    announcer.listeners.add(listener);
   }
 
   /** For one that must hear of all that any other does, even if the store fails in between. */
   public void listenFirst(Listener listener) {
-    listeners.addFirst(listener);
+    announcer.listeners.addFirst(listener);
   }
 
   public void forget(Listener listener) {
-    listeners.remove(listener);
+    announcer.listeners.remove(listener);
   }
 
   public GroupAccess groups() {
@@ -431,6 +442,10 @@ public final class Ledger {
     return divergences;
   }
 
+  public Parking parking() {
+    return parking;
+  }
+
   public Erasures erasures() {
     return erasures;
   }
@@ -456,7 +471,11 @@ public final class Ledger {
   }
 
   void announce(Consumer<Listener> event) {
-    events.add(event);
+    announcer.add(null, event);
+  }
+
+  void announce(ConversationCopy copy, Consumer<Listener> event) {
+    announcer.add(copy.id(), event);
   }
 
   void meet(String peer) {

@@ -11,6 +11,8 @@ import org.lattice.domain.Domain;
 import org.lattice.domain.Founding;
 import org.lattice.domain.Overrides;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.proto.ParkingProto.Parked;
+import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.Roll;
 import org.lattice.node.Release;
 import org.lattice.node.http.HttpException;
@@ -137,13 +139,21 @@ final class ControlCalls {
   }
 
   private static CompletableFuture<Response> resume(Domain domain, String id) {
+    Services services = domain.services();
+    Parked parked = services == null ? null : services.ledger().parking().of(id);
+    if (parked != null) {
+      return domain
+          .call(serving -> serving.parked().resume(parked))
+          .thenApply(_ -> done("resumed " + id));
+    }
     return domain
         .inspector()
         .isStopped(id)
         .thenCompose(
             stopped -> {
               if (!stopped) {
-                throw HttpException.conflict("That is not one of the stopped conversations.");
+                throw HttpException.conflict(
+                    "That is not one of the stopped or parked conversations.");
               }
               return domain.operator().resume(id);
             })

@@ -88,6 +88,12 @@ final class Problems {
               "this node serves nobody, as it holds other histories than the leader's",
               some(diverged)));
     }
+    List<String> parked = ShardReport.join(shards, ShardReport::parked);
+    if (!parked.isEmpty()) {
+      problems.add(
+          new Problem(
+              "conversations are parked after an internal error (lattice resume)", some(parked)));
+    }
     List<String> tooLarge = ShardReport.join(shards, ShardReport::tooLarge);
     if (!tooLarge.isEmpty()) {
       problems.add(

@@ -13,6 +13,7 @@ import org.lattice.replication.Replica;
  * @param diverged the conversations of which it holds another history than the leader's
  * @param doubts some of what a restore has left in doubt, from the root's leader
  * @param tooLarge some conversations for which the node has too little memory
+ * @param parked the conversations to which it could not apply a log entry
  */
 record ShardReport(
     int shard,
@@ -22,7 +23,8 @@ record ShardReport(
     boolean hasOtherKeysThanLeader,
     Map<String, Double> saveWaitSeconds,
     List<String> doubts,
-    List<String> tooLarge) {
+    List<String> tooLarge,
+    List<String> parked) {
   /** What any of them lists, once. */
   static <T> List<T> join(List<ShardReport> shards, Function<ShardReport, List<T>> items) {
     return shards.stream().map(items).flatMap(List::stream).distinct().toList();
@@ -36,6 +38,7 @@ record ShardReport(
         List.of(),
         false,
         Map.of(),
+        List.of(),
         List.of(),
         List.of());
   }

@@ -9,6 +9,7 @@ import org.lattice.domain.Shards;
 import org.lattice.domain.account.Doubts;
 import org.lattice.domain.admin.Inspector;
 import org.lattice.domain.admin.SaveWaits;
+import org.lattice.domain.proto.ParkingProto.Parked;
 import org.lattice.domain.service.Services;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.node.shards.ShardLoops;
@@ -66,7 +67,10 @@ final class ShardReports {
         domain.hasOtherKeysThanLeader(),
         waitsOf(copy).longestSeconds(),
         doubts.stream().map(Doubts.Doubt::subject).toList(),
-        services == null ? List.of() : services.ledger().documents().tooLarge());
+        services == null ? List.of() : services.ledger().documents().tooLarge(),
+        services == null
+            ? List.of()
+            : services.ledger().parking().all().stream().map(Parked::getConversation).toList());
   }
 
   private SaveWaits waitsOf(Shards.Copy copy) {
