@@ -40,7 +40,7 @@ def story(rig: Rig) -> str | None:
     until("Bea's message is held", lambda: beta.api(
         "bea", "POST", f"/conversations/{hers}/messages?wait=0", {"text": "mine"},
         key="mine")[0] == 202)
-    codes = []
+    codes: list[int] = []
 
     def write(user: str) -> None:
         for number, pad in enumerate(pads * 2):

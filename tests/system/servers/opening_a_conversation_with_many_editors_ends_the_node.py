@@ -1,4 +1,4 @@
-"""Opening a conversation that is within its limits ends the node, and the client's next try the next.
+"""Opening a conversation that is within its limits must end no node.
 
 It has 190,000 empty messages, of the 200,000 that are allowed. Twelve editors at a partner, whose
 addresses have 305 characters, each delete them all, which takes five deltas. No limit counts a

@@ -32,9 +32,10 @@ final class StagedAttributes {
   }
 
   boolean has(String key) {
-    return keys == null && searches++ < MOST_SEARCHES
-        ? before.get(key) != null
-        : keys().contains(key);
+    if (keys == null && searches++ < MOST_SEARCHES) {
+      return before.get(key) != null;
+    }
+    return keys().contains(key);
   }
 
   void set(Op.SetAttribute set) throws Refusal {
