@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.lattice.document.Names;
 import org.lattice.document.Refusal;
 import org.lattice.domain.call.UnavailableException;
@@ -16,6 +17,7 @@ import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
+import org.lattice.domain.ledger.Veils;
 import org.lattice.domain.proto.FilesProto.Inheritance;
 import org.lattice.domain.service.DomainAccess;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
@@ -104,7 +106,21 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
                       return services.erasures().ask(conversation, request);
                     }))
         .thenApply(this::unlessRefused)
+        .thenCompose(report -> request.getErase() ? onceShown(report) : completedFuture(report))
         .thenCompose(report -> domain.read(services -> discreet(services.ledger(), report)));
+  }
+
+  /** The host's answer can overtake the mark, and the caller's next read must not have the text. */
+  private CompletableFuture<ErasureReport> onceShown(ErasureReport report) {
+    Predicate<ConversationCopy> hides =
+        copy -> copy.isErased() || copy.erasureMark() >= report.getMessages().getMark();
+    return domain.call(
+        services -> {
+          ConversationCopy copy = services.ledger().conversation(conversation);
+          return copy.hosted() || hides.test(copy) || Veils.hides(services.ledger(), conversation)
+              ? completedFuture(report)
+              : services.copies().awaitHostHead(copy, address, hides).thenApply(_ -> report);
+        });
   }
 
   /** Whether their own domain has kept it would tell people that they are under a hold. */
@@ -125,7 +141,7 @@ public record OwnersErasure(DomainAccess domain, String address, String conversa
                     .read(
                         services -> {
                           ConversationCopy copy = services.ledger().conversation(conversation);
-                          return copy.isErased()
+                          return (copy.isErased() || Veils.hides(services.ledger(), conversation))
                               && services.ledger().access().tookPart(copy, address);
                         })
                     .thenCompose(took -> took ? completedFuture(true) : failedFuture(failure)));

@@ -23,6 +23,7 @@ import org.lattice.domain.budget.Pool;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.Veils;
 import org.lattice.domain.passage.ToGateway;
 import org.lattice.domain.presence.Reports;
 import org.lattice.domain.presence.Room;
@@ -280,9 +281,13 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     stage.end(copy.version());
   }
 
+  boolean isErased() {
+    return copy.isErased() || Veils.of(ledger, copy.id()) == Veils.WHOLE;
+  }
+
   /** Whether the account may be told that the conversation is erased. */
   boolean isErasedFor(String address) {
-    return copy.isErased() && ledger.access().tookPart(copy, address);
+    return isErased() && ledger.access().tookPart(copy, address);
   }
 
   /** A stranger is told no more than before. */

@@ -116,7 +116,15 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
 
   @Override
   public void erased(ConversationCopy copy) {
-    tell(copy.id(), copy.isErased() ? View::erased : View::showStatus);
+    tell(
+        copy.id(),
+        view -> {
+          if (view.isErased()) {
+            view.erased();
+          } else {
+            view.showStatus();
+          }
+        });
   }
 
   @Override

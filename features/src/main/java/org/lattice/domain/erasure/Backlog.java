@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Names;
+import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Restores;
+import org.lattice.domain.ledger.Veils;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
 import org.lattice.domain.proto.RecordsProto.ScrubBacklog;
@@ -80,6 +82,12 @@ final class Backlog {
         ScrubBacklog.newBuilder().setWanted(ledger.erasures().wantedScrub()).setKept(kept.size());
     List<String> named = pending.stream().limit(MOST_NAMED).toList();
     named.forEach(id -> backlog.addObstacles(id + ": " + reason(id)));
+    for (String id : ledger.erasures().after(Keys.VEIL, "", MOST_NAMED)) {
+      if (Veils.hides(ledger, id)) {
+        backlog.addObstacles(
+            id + ": its copy is stopped or behind, and has yet to get the erasure");
+      }
+    }
     String shard = "shard " + ledger.shard();
     if (pending.size() > named.size()) {
       backlog.addObstacles(shard + ": it has more erasures pending");

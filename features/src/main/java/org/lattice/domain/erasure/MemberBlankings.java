@@ -14,6 +14,7 @@ import org.lattice.domain.ledger.FileCensus;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Veils;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
@@ -68,9 +69,16 @@ final class MemberBlankings {
     }
     ConversationCopy copy = ledger.conversation(conversation);
     BlankingRow row = term.erasures().ofMessages(conversation);
+    boolean hidden =
+        copy.stop() == null
+            || copy.isErased()
+            || !BlankingPass.erasedBy(notice.getBlanking()).reach(copy.version())
+            || Veils.ensure(ledger, term.rounds(), copy, notice.getMark());
     if (copy.forked()) {
       // It is the evidence against this host, and stays whole until the operator resumes it.
-      answer(link, conversation, notice, ErasureState.KEPT);
+      if (hidden) {
+        answer(link, conversation, notice, ErasureState.KEPT);
+      }
     } else if (row != null && row.getMark() == notice.getMark()) {
       follow(link, copy, row, notice);
     } else if (notice.hasBlanking()

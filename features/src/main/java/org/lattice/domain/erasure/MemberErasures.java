@@ -13,6 +13,7 @@ import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.LegalHolds;
 import org.lattice.domain.ledger.Stored;
+import org.lattice.domain.ledger.Veils;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.ErasureQuestion;
 import org.lattice.domain.proto.RecordsProto.ErasureRow;
@@ -144,7 +145,8 @@ final class MemberErasures {
     ConversationCopy copy = ledger.conversation(conversation);
     if (copy.forked()) {
       // It is the evidence against this host, and goes only once the operator resumes it.
-      if (notice.getHeard() != ErasureState.KEPT) {
+      if (Veils.ensure(ledger, term.rounds(), copy, Veils.WHOLE)
+          && notice.getHeard() != ErasureState.KEPT) {
         tell(link, conversation).getReceiptBuilder().setState(ErasureState.KEPT);
       }
     } else if (copy.isUntouched() && !term.erasures().hasRoomForUnheld(link.peer())) {
@@ -160,6 +162,8 @@ final class MemberErasures {
           conversation,
           ErasureStep.Close.newBuilder().setErasure(notice.getErasure()).setAwaited(awaited),
           null);
+    } else {
+      var _ = Veils.ensure(ledger, term.rounds(), copy, Veils.WHOLE);
     }
   }
 

@@ -21,6 +21,7 @@ import org.lattice.domain.inbox.Mention;
 import org.lattice.domain.ledger.Access;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
@@ -197,6 +198,7 @@ public final class Pusher implements Feature, Ledger.Listener {
       throw new UnavailableException("the host has yet to answer a departure");
     }
     return ledger.holds(id)
+        && !Erasures.isBack(ledger, id)
         && ledger.access().lists(ledger.conversation(id), push.getAddress())
         && Subscriptions.of(ledger.store(), push.getAddress(), loop.wallMillis())
             .contains(push.getTo());

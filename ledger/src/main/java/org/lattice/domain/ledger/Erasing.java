@@ -34,6 +34,7 @@ final class Erasing {
           Keys.LAST_ROLE,
           Keys.BLANKING,
           Keys.BLANKING_PLAN,
+          Keys.VEIL,
           Keys.OWN_RETENTION);
 
   private static final List<Keys> ENDED_BY_DROPPING =
@@ -55,6 +56,8 @@ final class Erasing {
     if (row == null) {
       if (step.hasClose()) {
         close(step.getClose());
+      } else if (step.hasVeil()) {
+        Veils.draw(effects, step.getVeil());
       } else if (step.hasRemains()) {
         Remains.erase(effects, step.getRemains());
       }

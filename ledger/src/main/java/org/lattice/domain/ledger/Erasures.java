@@ -101,15 +101,23 @@ public final class Erasures {
         || (format >= Restores.WHOLE_FORMAT && mark > copy.version && mark < copy.erasureMark);
   }
 
-  /** Whether a restore has brought back messages of it that are known to be erased. */
+  /** Whether the copy has text that is known to be erased, and so is shown to no user. */
   public static boolean isBack(Ledger ledger, String conversation) {
+    return isRestored(ledger, conversation) || Veils.hides(ledger, conversation);
+  }
+
+  private static boolean isRestored(Ledger ledger, String conversation) {
     return ledger.cache().restores().any()
         && ledger.store().get(Keys.BLANKING_FOUND.of(conversation)) != null;
   }
 
   public static void checkNotBack(Ledger ledger, String conversation) {
-    if (isBack(ledger, conversation)) {
+    if (isRestored(ledger, conversation)) {
       throw new UnavailableException("it was restored, and waits for messages to be erased again");
+    }
+    if (Veils.hides(ledger, conversation)) {
+      throw new UnavailableException(
+          "its host has erased some or all of it, and this server's copy is stopped or behind");
     }
   }
 

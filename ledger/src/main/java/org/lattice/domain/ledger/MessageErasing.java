@@ -50,7 +50,9 @@ final class MessageErasing {
     } else {
       row.putHeard(ledger.domain(), ErasureState.PENDING);
     }
-    store(row, new Store.Batch());
+    Store.Batch rows = new Store.Batch();
+    Veils.lift(ledger, copy, rows);
+    store(row, rows);
     ledger.erasures().audit(copy, false, mark, "");
   }
 
