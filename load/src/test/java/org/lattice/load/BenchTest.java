@@ -249,9 +249,9 @@ final class BenchTest {
         """);
     Files.writeString(file("scenario"), OUTAGE);
 
-    bench(
+    run(
         "prepare",
-        file("scenario"),
+        patient(file("scenario")),
         file("inventory"),
         file("run"),
         "--base-port",
@@ -259,14 +259,14 @@ final class BenchTest {
     Parallel.forEach(
         hosts,
         host ->
-            bench(
+            run(
                 "machine",
                 file("run"),
                 host,
                 "--work=" + file("work/" + host),
                 "--out=" + file("out/" + host),
                 "--record=" + file("record/" + host)));
-    bench("merge", file("run"), file("out"), "--report", file("report"));
+    run("merge", file("run"), file("out"), "--report", file("report"));
 
     JsonNode report = report();
     JsonNode away = report.at("/phases/0");
@@ -283,7 +283,17 @@ final class BenchTest {
     assertThat(events).noneMatch(event -> event.path("hello").has("token"));
   }
 
-  private void bench(Object... arguments) {
+  private void bench(Path scenario, Object... options) throws IOException {
+    run(Stream.concat(Stream.of(patient(scenario)), Stream.of(options)).toArray());
+  }
+
+  /** On a busy machine anyone may stay behind. */
+  private Path patient(Path scenario) throws IOException {
+    String json = Files.readString(scenario).replaceFirst("\\{", "{\"behind_s\": 600,");
+    return Files.writeString(file("patient.json"), json);
+  }
+
+  private void run(Object... arguments) {
     var err = new StringWriter();
     int status =
         new CommandLine(new BenchCommand())

@@ -59,6 +59,7 @@ public final class Audit {
   private final Servers servers;
   private final @Nullable HistoryRecorder recorder;
   private final Outages outages;
+  private final Stalls stalls;
   private final Findings findings = new Findings();
   private final Deliveries deliveries;
 
@@ -67,6 +68,7 @@ public final class Audit {
     this.servers = servers;
     this.recorder = recorder;
     outages = new Outages(subject.plan().scenario(), subject.timeline());
+    stalls = new Stalls(subject);
     deliveries = newDeliveries();
   }
 
@@ -94,6 +96,10 @@ public final class Audit {
 
   public Findings findings() {
     return findings;
+  }
+
+  public Stalls stalls() {
+    return stalls;
   }
 
   public Deliveries deliveries() {
@@ -159,7 +165,7 @@ public final class Audit {
     for (History history : histories) {
       audits.put(
           history.plan().index(),
-          new ConversationAudit(subject, history, findings, outages, samples));
+          new ConversationAudit(subject, history, findings, outages, stalls, samples));
     }
     read(bucket, seen -> requireNonNull(audits.get(seen.conversation())).check(seen));
     audits.values().forEach(ConversationAudit::end);

@@ -15,6 +15,7 @@ final class ConversationAudit {
   private final Audit.Subject subject;
   private final History history;
   private final Findings findings;
+  private final Stalls stalls;
   private final Sampler sampler;
   private final Tracer tracer;
   private final Deliveries deliveries;
@@ -29,10 +30,12 @@ final class ConversationAudit {
       History history,
       Findings findings,
       Outages outages,
+      Stalls stalls,
       Deliveries deliveries) {
     this.subject = subject;
     this.history = history;
     this.findings = findings;
+    this.stalls = stalls;
     this.deliveries = deliveries;
     tracer = new Tracer(subject.plan(), history);
     sampler = new Sampler(subject, history, outages, deliveries, tracer);
@@ -64,7 +67,7 @@ final class ConversationAudit {
 
   private void open(Observation seen) {
     Viewer viewer = seen.client() < 0 ? null : sampler.viewer(client(seen), seen.micros());
-    views.put(seen.client(), new ViewCheck(history, findings, sampler, viewer));
+    views.put(seen.client(), new ViewCheck(history, findings, stalls, sampler, viewer));
     authors.add(
         viewer == null ? Naming.address(history.plan().host(), 0) : viewer.client().address());
   }

@@ -218,6 +218,10 @@ final class History implements Download.Reader {
     return version;
   }
 
+  long wallMillisAt(int version) {
+    return wallMillis.getLong(version);
+  }
+
   long digestAt(int version) {
     return digests.getLong(version);
   }

@@ -10,6 +10,7 @@ import org.lattice.load.audit.Sampler.Viewer;
 final class ViewCheck {
   private final History history;
   private final Findings findings;
+  private final Stalls stalls;
   private final Sampler sampler;
   private final @Nullable Viewer viewer;
   private int version;
@@ -17,10 +18,15 @@ final class ViewCheck {
   /** The highest so far. It differs from {@link #version} only once a promise is broken. */
   private int sampledVersion;
 
+  /** When it was first shown a document. */
+  private long openMicros;
+
   /** Creators and fillers are checked, but are no viewers. */
-  ViewCheck(History history, Findings findings, Sampler sampler, @Nullable Viewer viewer) {
+  ViewCheck(
+      History history, Findings findings, Stalls stalls, Sampler sampler, @Nullable Viewer viewer) {
     this.history = history;
     this.findings = findings;
+    this.stalls = stalls;
     this.sampler = sampler;
     this.viewer = viewer;
   }
@@ -68,6 +74,8 @@ final class ViewCheck {
     }
     version = seen.version();
     if (viewer != null && version > sampledVersion) {
+      openMicros = sampledVersion == 0 ? seen.micros() : openMicros;
+      stalls.shown(history, viewer.client(), openMicros, sampledVersion + 1, seen.micros());
       sampler.shown(viewer, sampledVersion, version, seen.micros());
       sampledVersion = version;
     }

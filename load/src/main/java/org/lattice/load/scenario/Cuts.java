@@ -21,6 +21,7 @@ public record Cuts(@Nullable Integer phases, @Nullable Double seconds, @Nullable
     return new Scenario(
         whole.seed(),
         whole.settleSeconds(),
+        whole.behindSeconds(),
         whole.domains(),
         whole.relay(),
         whole.sets().stream().map(this::cut).toList(),

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A workload. Sets, groups and phases refer to each other by their place in these lists.
  *
+ * @param behindSeconds how long a viewer may stay behind while its host and its domain are well
  * @param phases the warm-up, as phase 0, then the file's phases
  */
 public record Scenario(
     long seed,
     double settleSeconds,
+    double behindSeconds,
     Domains domains,
     Relay relay,
     List<ConversationSet> sets,

@@ -91,6 +91,7 @@ public final class ScenarioReader {
     return new Scenario(
         overrides.seed() != null ? overrides.seed() : seed.longValue(),
         top.number("settle_s"),
+        top.number("behind_s", 5),
         withAddedNodes(phases),
         top.object("relay", ScenarioReader::relay),
         sets,

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.lattice.domain.shard.ShardMap;
 import org.lattice.load.audit.Audit;
 import org.lattice.load.fleet.RunFolder;
@@ -286,6 +287,8 @@ final class Worker implements Part {
             converged,
             context.problems().disconnects(),
             clockError,
-            context.problems().problems()));
+            Stream.concat(
+                    context.problems().problems().stream(), audit.stalls().problems().stream())
+                .toList()));
   }
 }
