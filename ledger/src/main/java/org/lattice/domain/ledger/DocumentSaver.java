@@ -95,10 +95,14 @@ final class DocumentSaver {
         : keep(copy, false);
   }
 
-  /** On the loop, which it stops for as long as that takes. */
+  /**
+   * On the loop, which it stops for as long as that takes. Not one that no node could hold twice.
+   */
   void keepNow(ConversationCopy copy) {
     Conversation document = copy.document;
-    if (document != null && document.version() > copy.storedDocumentVersion) {
+    if (document != null
+        && document.version() > copy.storedDocumentVersion
+        && document.fitsIn(Long.MAX_VALUE)) {
       new Job(copy, document, true).runHere();
     }
   }

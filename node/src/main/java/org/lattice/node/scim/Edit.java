@@ -18,6 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
   private static final int MOST_BYTES = 16 << 10;
 
+  /** A listing puts a resource deeper, and JSON is written only to a depth of 500. */
+  private static final int MOST_DEPTH = 100;
+
   /** Okta sends a password that nobody chose. The server decides the others. */
   private static final List<String> UNSTORED =
       List.of("password", "id", "meta", "schemas", "groups", "active", "members");
@@ -52,9 +55,14 @@ record Edit(ObjectNode json, @Nullable Boolean active, MemberChanges members) {
     UNSTORED.forEach(json::remove);
     removeNulls(json);
     checkArgument(!text(json, kind.unique).isBlank(), "%s is required.", kind.unique);
+    checkArgument(depth(json) <= MOST_DEPTH, "A resource nests at most %s deep.", MOST_DEPTH);
     checkArgument(
         Utf8.encodedLength(json.toString()) <= MOST_BYTES, "A resource is at most 16 KiB.");
     return new Edit(json, active, members);
+  }
+
+  private static int depth(JsonNode json) {
+    return json.isContainer() ? 1 + json.valueStream().mapToInt(Edit::depth).max().orElse(0) : 0;
   }
 
   /** Null means absent, and a later PATCH could add nothing to it. */

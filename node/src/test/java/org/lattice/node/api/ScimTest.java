@@ -539,6 +539,14 @@ class ScimTest {
         .containsOnly("home");
   }
 
+  @Test
+  void aUserTooDeepToBeListedIsRefused() throws Exception {
+    String deep = "{'userName':'deep@a.test','a':" + "[".repeat(498) + "]".repeat(498) + "}";
+
+    assertThat(scim("POST Users", deep).at("/detail")).contains("nests at most");
+    assertThat(scim("GET Users", "").status()).isEqualTo(200);
+  }
+
   private static void setActive(String user, boolean active) throws Exception {
     patch(user, "{'op':'replace','path':'active','value':" + active + "}").ok();
   }
