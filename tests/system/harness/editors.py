@@ -36,3 +36,8 @@ class Editor:
         except (HarnessError, OSError) as error:
             return f"closed {error!s:.300}"
         return "no answer"
+
+
+def long_domain(number: int) -> str:
+    """One of the greatest length."""
+    return (f"d{number:06}".ljust(63, "x") + ("." + "y" * 63) * 3)[:248].rstrip(".") + ".test"

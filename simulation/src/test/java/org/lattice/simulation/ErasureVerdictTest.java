@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.lattice.document.Attributes;
 import org.lattice.document.ErasedMessages;
 import org.lattice.document.ErasureMark;
@@ -22,6 +23,7 @@ import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Step;
 import org.lattice.domain.Domain;
+import org.lattice.domain.admin.Records;
 import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.OwnersErasure;
@@ -208,6 +210,38 @@ final class ErasureVerdictTest extends ErasureStory {
     pass(ofDays(1));
 
     assertThat(await(erasure(CAROL).report()).getErasure().getBy()).isEqualTo("retention");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a held history is never made blank, so its playback stays closed",
+      withExceptions = AssertionError.class)
+  void aHoldsSubjectCannotTellFromThePlayback() {
+    hold(A, ANN);
+    Set<String> answers = new HashSet<>();
+    for (String address : List.of(ANN, ALICE)) {
+      String id = federation.user(address).create("own" + writes++, ">", List.of()).id();
+      federation.runFor(ofSeconds(1));
+      var erasure = new OwnersErasure(nodeOf(address).domain(), address, id);
+      var _ = await(erasure.messages(by(address), true));
+      federation.runFor(ofSeconds(90));
+      answers.add(answer(reads(address).at(id, 1, SuccessorTest.AT_ONCE)));
+    }
+
+    assertThat(answers).hasSize(1);
+  }
+
+  @Test
+  void aScrubBeforeTheUpgradeIsFinishedIsRefused() {
+    var options =
+        new Federation.Options(
+            settings -> settings.withFirstFormat(5), Federation.Options.PRODUCTION.replica());
+    Federation early = new Federation(1, options, List.of(A));
+    early.enrol(ALICE);
+
+    assertThatThrownBy(() -> early.domain(A).call(root -> new Records(root).scrub()))
+        .hasMessageContaining("finish-upgrade")
+        .isNotInstanceOf(AssertionError.class);
   }
 
   private MessageCounts erase(String address, MessageChoice choice, long version, String key) {

@@ -100,11 +100,16 @@ final class MessageRequests {
       Consumer<ErasureReport.Builder> answer) {
     String id = document.id();
     MessageCounts.Builder counts = verdict.counts;
+    long before = document.version();
     mark(
         document,
         marks.getFirst(),
         false,
         refused -> {
+          if (refused == null && ledger.conversation(id).erasureMark() <= before) {
+            reservations.release(id); // Its command was skipped, so the caller asks again.
+            return;
+          }
           if (refused == null) {
             int taken = marks.getFirst().size();
             counts.setErased(counts.getErased() + taken).setDue(counts.getDue() - taken);
@@ -220,6 +225,8 @@ final class MessageRequests {
               marking.remove(id);
               if (ledger.holds(id)) {
                 applied.accept(ledger.refusals().of(ledger.conversation(id), salt.writer()));
+              } else {
+                reservations.release(id);
               }
             });
   }
