@@ -12,7 +12,7 @@ import org.lattice.platform.Rank;
  * and together have one place in the loop's agenda, so a crowd of them holds up no other owner's.
  */
 public final class BackgroundWork {
-  private static final int CROWD = 64;
+  static final int CROWD = 64;
 
   /** Most tasks end within one turn. Otherwise each step would wait for the whole queue again. */
   private static final long TURN_NANOS = 3 * MILLI;

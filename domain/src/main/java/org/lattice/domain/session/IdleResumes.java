@@ -166,7 +166,9 @@ final class IdleResumes {
   }
 
   private boolean isCrowded() {
-    return parts.background().isCrowded() || parts.loop().nanos() - crowdEndsNanos < 0;
+    return parts.background().isCrowded()
+        || parts.backlogs().isCrowded()
+        || parts.loop().nanos() - crowdEndsNanos < 0;
   }
 
   private boolean drainOne() {

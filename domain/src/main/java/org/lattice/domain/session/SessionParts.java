@@ -21,11 +21,23 @@ public record SessionParts(
     Leadership leadership,
     Copies copies,
     BackgroundWork background,
-    BackgroundWork prompt) {
+    BackgroundWork prompt,
+    Backlogs backlogs) {
+  public SessionParts(
+      ScopedLoop loop,
+      Ledger ledger,
+      ReplicatedLog log,
+      Leadership leadership,
+      Copies copies,
+      BackgroundWork background,
+      BackgroundWork prompt) {
+    this(loop, ledger, log, leadership, copies, background, prompt, new Backlogs(loop, prompt));
+  }
+
   /** The same, for the work on one conversation. {@code failed} runs if any of it throws. */
   SessionParts attempting(Runnable failed) {
     return new SessionParts(
-        loop.attempting(failed), ledger, log, leadership, copies, background, prompt);
+        loop.attempting(failed), ledger, log, leadership, copies, background, prompt, backlogs);
   }
 
   /** Repeats a step in the background for as long as it returns true. */

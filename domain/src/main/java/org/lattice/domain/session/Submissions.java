@@ -41,6 +41,11 @@ final class Submissions {
     return runs.isEmpty();
   }
 
+  /** A stranger's deltas do not count, so they hurry nothing. */
+  boolean needDocument() {
+    return runs.values().stream().flatMap(List::stream).anyMatch(SubmittedRun::needsDocument);
+  }
+
   void submit(Session session, Delta delta, boolean afterDeferral) {
     int own = 0;
     for (SubmittedRun run : runs.getOrDefault(delta.writer(), List.of())) {

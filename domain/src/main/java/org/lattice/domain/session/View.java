@@ -44,9 +44,10 @@ import org.lattice.protocol.proto.ClientProto.Status;
  * another, and never past the checked document; every live viewer stands exactly there.
  */
 final class View implements Room.Audience, ConversationCopy.Reader {
-  /** More than this is checked in the background. */
+  /** More than this is checked in steps. */
   static final int PROMPT_VERSIONS = 256;
 
+  private static final long STEP_NANOS = MILLI;
   private static final long LINGER_NANOS = SECOND;
   private static final long LOAD_PAUSE_NANOS = 100 * MILLI;
 
@@ -60,6 +61,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   private final Set<Viewer> viewers = new LinkedHashSet<>(4);
   private final LiveViewers live = new LiveViewers();
   private final Holders holders;
+  private final Backlog backlog;
   private final Alarm housekeeping;
 
   /** -1 until the document is loaded. */
@@ -71,6 +73,10 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   private long retreatIndex;
 
   private boolean working;
+
+  /** The copy's version when that work began. */
+  private long workingFrom;
+
   private Documents.@Nullable FailedCheck failure;
   private Status status;
 
@@ -105,6 +111,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
     this.submissions = new Submissions(parts, limits.quotas(), this);
     this.admission = new Admission(parts, this);
     this.holders = new Holders(limits.openDocuments(), ledger.cache(), copy, this::turnAway);
+    this.backlog = new Backlog(parts, this::queue, this::step, this::uncheckedPerViewer);
     this.housekeeping = new Alarm(parts.loop(), this::keepHouse);
     this.status = owner.status(copy, copy.version());
     ledger.cache().pin(copy);
@@ -114,7 +121,9 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   /** Starts on the document, which is left on disk until someone needs it. */
   void load() {
-    if (shown < 0 && !working) {
+    if (working) {
+      backlog.review();
+    } else if (shown < 0) {
       work();
     }
   }
@@ -266,6 +275,7 @@ final class View implements Room.Audience, ConversationCopy.Reader {
 
   private void showNews() {
     if (working) {
+      backlog.review();
       return;
     }
     if (isLong()) {
@@ -403,12 +413,28 @@ final class View implements Room.Audience, ConversationCopy.Reader {
   }
 
   private void work() {
+    workingFrom = working ? workingFrom : copy.version();
     working = true;
-    if (isLong()) {
-      parts.inSteps(this::step);
-    } else {
-      parts.promptly(this::step);
+    backlog.start();
+  }
+
+  /** One that is typed in faster than a cold one is checked would never catch up among those. */
+  private Backlogs.Queue queue() {
+    if (isLargeAndUnloaded()) {
+      return Backlogs.Queue.COLD;
     }
+    if (shown < 0 && !isLong()) {
+      return Backlogs.Queue.SHORT;
+    }
+    if (admission.waiting() < viewers.size()) {
+      return Backlogs.Queue.WATCHED;
+    }
+    boolean grows = !holders.isEmpty() && copy.version() - workingFrom > PROMPT_VERSIONS;
+    return grows || submissions.needDocument() ? Backlogs.Queue.TYPED : Backlogs.Queue.COLD;
+  }
+
+  private long uncheckedPerViewer() {
+    return copy.unchecked() / Math.max(1, viewers.size());
   }
 
   private boolean isLong() {
@@ -427,7 +453,15 @@ final class View implements Room.Audience, ConversationCopy.Reader {
       parts.loop().schedule(LOAD_PAUSE_NANOS, this::work);
       return false;
     }
-    working = check();
+    // An update for each segment would cost a crowd more than keeping up does.
+    long endNanos = parts.loop().nanos() + STEP_NANOS;
+    long endUnchecked = copy.unchecked() - PROMPT_VERSIONS;
+    do {
+      working = check();
+    } while (working
+        && failure == null
+        && copy.unchecked() > endUnchecked
+        && parts.loop().nanos() - endNanos < 0);
     show();
     return working;
   }
