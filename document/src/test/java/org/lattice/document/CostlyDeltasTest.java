@@ -17,11 +17,11 @@ import org.junit.jupiter.api.Test;
 
 /**
  * No operation of a delta may go over all that its conversation holds. One that did would take each
- * of these a thousand times as long. Only the thread's own time on a processor counts, so a busy
+ * of these a hundred times as long. Only the thread's own time on a processor counts, so a busy
  * machine changes nothing.
  */
 class CostlyDeltasTest {
-  private static final Duration FAR_TOO_MUCH = Duration.ofSeconds(4);
+  private static final Duration FAR_TOO_MUCH = Duration.ofSeconds(2);
 
   @Test
   void settingsBesideTheHeaviestAttributes() throws Exception {
