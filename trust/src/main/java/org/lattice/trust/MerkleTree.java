@@ -87,7 +87,8 @@ public final class MerkleTree {
     return proofs;
   }
 
-  private Proof proof(int leaf, Proof stem) {
+  /** One of the {@link #proofs}. */
+  public Proof proof(int leaf, Proof stem) {
     ByteString above = stem.getSiblings();
     byte[] siblings = new byte[(levels.size() - 1) * Hashes.BYTES + above.size()];
     int depth = 0;
@@ -112,6 +113,10 @@ public final class MerkleTree {
         .setSiblings(
             UnsafeByteOperations.unsafeWrap(siblings, 0, depth * Hashes.BYTES + above.size()))
         .build();
+  }
+
+  public ByteString rootHash() {
+    return ByteString.copyFrom(root());
   }
 
   byte[] root() {

@@ -25,6 +25,7 @@ import org.lattice.domain.proto.RecordsProto.ErasureStep;
 import org.lattice.domain.schedule.BackgroundWork;
 import org.lattice.platform.StorageException;
 import org.lattice.platform.Worker;
+import org.lattice.protocol.proto.ErasureProto.Blanking;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 
 /** What a leader does about erased messages, be its domain their host or a member. */
@@ -105,6 +106,16 @@ final class Blankings {
         && term.state(conversation, row) == ErasureState.PENDING
         // A restore's findings may yet bring back a hold.
         && !Restores.areWithdrawing(ledger);
+  }
+
+  /** A sibling on the release before could not go by a plan without leaves. */
+  boolean mayLog(String conversation, Blanking plan) {
+    boolean may = plan.getRoot().isEmpty() || ledger.format() >= BlankingPass.ROOTS_FORMAT;
+    if (!may) {
+      term.backlog()
+          .waits(conversation, "its spans have so many parts that it needs finish-upgrade");
+    }
+    return may;
   }
 
   /** Drops the files and then the text, for as long as it {@link #mayDrop}. */

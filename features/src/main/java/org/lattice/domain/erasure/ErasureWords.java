@@ -51,7 +51,7 @@ final class ErasureWords {
                 && blanking.getUnknownFields().isEmpty()
                 && notice.getStem().getSerializedSize() <= MOST_STEM_BYTES
                 && notice.getStem().getSiblings().isEmpty()
-                && blanking.getLeavesCount() > 0
+                && blanking.getRoot().size() == (blanking.getLeavesCount() > 0 ? 0 : Hashes.BYTES)
                 && blanking.getLeavesList().stream()
                     .allMatch(leaf -> leaf.size() == Hashes.BYTES)));
   }

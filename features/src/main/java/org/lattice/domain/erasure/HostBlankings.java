@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.lattice.document.Blanks;
 import org.lattice.document.ErasedMessages;
 import org.lattice.domain.ledger.BlankingPass;
 import org.lattice.domain.ledger.FileCensus;
@@ -14,6 +15,7 @@ import org.lattice.domain.ledger.Members;
 import org.lattice.domain.link.PeerChannel;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.domain.proto.RecordsProto.BlankingRow;
+import org.lattice.platform.LruMap;
 import org.lattice.protocol.proto.ErasureProto.Blanking;
 import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 import org.lattice.protocol.proto.ErasureProto.BlankingReceipt;
@@ -26,10 +28,14 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * for each member until the member has answered, and then drops its own.
  */
 final class HostBlankings {
+  private static final int MOST_ROOTS = 4096;
 
   private final ErasureTerm term;
   private final Ledger ledger;
   private final Blankings blankings;
+  private final Map<Reach, BlankingNotice> signedRoots = new LruMap<>(MOST_ROOTS);
+
+  private record Reach(String conversation, long mark, long end) {}
 
   HostBlankings(ErasureTerm term, Blankings blankings) {
     this.term = term;
@@ -47,7 +53,8 @@ final class HostBlankings {
       read(
           conversation,
           row,
-          (pass, _) -> blankings.log(conversation, Blankings.step(row).setPlan(pass.blanking())));
+          row.getMark(),
+          (pass, _) -> logPlan(conversation, row, pass.blanking()));
       return;
     }
     Supplier<BlankingNotice> signed = Suppliers.memoize(() -> signedPlan(conversation));
@@ -69,7 +76,11 @@ final class HostBlankings {
               && term.awaits(conversation, member.getKey(), state, row.getWaitsSinceMs());
     }
     if (!awaitsSome && blankings.mayDrop(conversation, row.getMark())) {
-      read(conversation, row, (pass, census) -> drop(conversation, row.getMark(), pass, census));
+      read(
+          conversation,
+          row,
+          row.getMark(),
+          (pass, census) -> drop(conversation, row.getMark(), pass, census));
     }
   }
 
@@ -90,21 +101,30 @@ final class HostBlankings {
     }
   }
 
-  private void read(String id, BlankingRow row, BiConsumer<BlankingPass, FileCensus> then) {
+  private void logPlan(String conversation, BlankingRow row, Blanking plan) {
+    if (blankings.mayLog(conversation, plan)) {
+      blankings.log(conversation, Blankings.step(row).setPlan(plan));
+    }
+  }
+
+  private void read(
+      String id, BlankingRow row, long end, BiConsumer<BlankingPass, FileCensus> then) {
     blankings.read(
         id,
         row.getMark(),
         0,
         document ->
             document.erased().mark() == row.getMark()
-                ? new BlankingPass(ledger.store(), id, document.erased(), row.getMark())
+                ? new BlankingPass(ledger.store(), id, document.erased(), end)
                 : null,
         then);
   }
 
   private void drop(String conversation, long mark, BlankingPass pass, FileCensus census) {
-    if (blankings.mayDrop(conversation, mark) && !ledger.isRecovering()) {
-      BlankingJob job = BlankingJob.newBuilder().setBlanking(pass.blanking()).setEnd(mark).build();
+    BlankingJob job = BlankingJob.newBuilder().setBlanking(pass.blanking()).setEnd(mark).build();
+    if (blankings.mayDrop(conversation, mark)
+        && !ledger.isRecovering()
+        && blankings.mayLog(conversation, job.getBlanking())) {
       blankings.drop(conversation, mark, job, pass, census);
     }
   }
@@ -123,6 +143,9 @@ final class HostBlankings {
       ErasureState heard = row.getHeardOrThrow(peer);
       BlankingNotice.Builder notice =
           heard == ErasureState.PENDING ? signed.get().toBuilder() : BlankingNotice.newBuilder();
+      if (!notice.getBlanking().getRoot().isEmpty()) {
+        addSignedRoot(peer, conversation, row, notice);
+      }
       if (heard == ErasureState.PENDING
           && row.getStage() == BlankingRow.Stage.HIDDEN
           && term.awaitsFiles(peer, conversation, row.getMark(), row.getWaitsSinceMs())) {
@@ -139,13 +162,41 @@ final class HostBlankings {
     }
   }
 
+  /** One that is too large goes without its leaves, and each member then needs its own root. */
   private BlankingNotice signedPlan(String conversation) {
     Blanking plan = term.erasures().plan(conversation);
-    Proof stem = ledger.signers().signAlone(new MerkleTree(plan.getLeavesList()));
-    return BlankingNotice.newBuilder()
-        .setBlanking(plan)
-        .setStem(stem)
-        .setSigner(requireNonNull(ledger.signers().find(stem.getSigner())).info())
+    return (BlankingPass.fitsWhole(plan)
+            ? signing(new MerkleTree(plan.getLeavesList())).setBlanking(plan)
+            : BlankingNotice.newBuilder()
+                .setBlanking(plan.toBuilder().clearLeaves().setRoot(Blanks.NO_HASH)))
         .build();
+  }
+
+  /** The notice stays unsigned until the history has been read as far as that member has it. */
+  private void addSignedRoot(
+      String peer, String conversation, BlankingRow row, BlankingNotice.Builder notice) {
+    long end = ledger.conversation(conversation).members().readable(peer, row.getMark());
+    Reach reach = new Reach(conversation, row.getMark(), end);
+    BlankingNotice known = signedRoots.get(reach);
+    if (known != null && known.getSigner().equals(ledger.signers().own().info())) {
+      notice.mergeFrom(known);
+    } else if (BlankingPass.erasedBy(notice.getBlanking()).reach(end)) {
+      read(
+          conversation,
+          row,
+          end,
+          (pass, _) -> {
+            Blanking.Builder root = Blanking.newBuilder().setRoot(pass.tree().rootHash());
+            signedRoots.put(reach, signing(pass.tree()).setBlanking(root).build());
+            notify(peer, conversation);
+          });
+    }
+  }
+
+  private BlankingNotice.Builder signing(MerkleTree tree) {
+    Proof stem = ledger.signers().signAlone(tree);
+    return BlankingNotice.newBuilder()
+        .setStem(stem)
+        .setSigner(requireNonNull(ledger.signers().find(stem.getSigner())).info());
   }
 }

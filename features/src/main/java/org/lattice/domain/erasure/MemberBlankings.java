@@ -128,8 +128,9 @@ final class MemberBlankings {
         && !copy.isBorrowed()
         && blankings.mayDrop(id, row.getMark())
         && blankings.wouldRead(id)
+        && blankings.mayLog(id, notice.getBlanking())
         && link.grants(notice.getSerializedSize() / BYTES_PER_FAVOUR)
-        && isSigned(link, notice)) {
+        && (hasOnlyRoot(notice) || isSigned(link, notice))) {
       long end = Math.min(row.getMark(), copy.version());
       blankings.read(
           id,
@@ -140,19 +141,29 @@ final class MemberBlankings {
     }
   }
 
+  /** Its signature can then be checked only once this copy has made the leaves. */
+  private static boolean hasOnlyRoot(BlankingNotice notice) {
+    return !notice.getBlanking().getRoot().isEmpty();
+  }
+
   private boolean isSigned(PeerChannel link, BlankingNotice notice) {
+    List<ByteString> leaves = notice.getBlanking().getLeavesList();
+    return isSigned(link, notice, new MerkleTree(leaves), leaves.getFirst());
+  }
+
+  private boolean isSigned(
+      PeerChannel link, BlankingNotice notice, MerkleTree tree, ByteString firstLeaf) {
     Signer signer;
     try {
       signer = keyring.admit(notice.getSigner());
     } catch (UntrustedException _) {
       return false;
     }
-    List<ByteString> leaves = notice.getBlanking().getLeavesList();
-    Proof first = new MerkleTree(leaves).proofs(notice.getStem()).getFirst();
+    Proof first = tree.proof(0, notice.getStem());
     return signer.domain().equals(link.peer())
         && signer.id().equals(first.getSigner())
         && keyring.vouches(signer, ledger.keyClock().steadyMillis() - Signatures.GRACE_MILLIS)
-        && new Verifier().verify(signer, leaves.getFirst(), first);
+        && new Verifier().verify(signer, firstLeaf, first);
   }
 
   /** Only a domain that has left, and so cannot read the mark, takes its host's list. */
@@ -176,6 +187,9 @@ final class MemberBlankings {
       if (ledger.conversation(id).hostsWordThrough() == 0) {
         link.blame("signed another blank history of " + id + " than its erasure leaves");
       }
+      return;
+    }
+    if (hasOnlyRoot(notice) && !isSigned(link, notice, pass.tree(), pass.firstLeaf())) {
       return;
     }
     Proof stem = notice.getStem();

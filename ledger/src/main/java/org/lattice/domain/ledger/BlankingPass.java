@@ -14,11 +14,13 @@ import org.lattice.document.Blanks;
 import org.lattice.document.Entry;
 import org.lattice.document.ErasedMessages;
 import org.lattice.domain.proto.RecordsProto.BlankingJob;
+import org.lattice.platform.RelayPort;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Leaves;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.ErasureProto.Blanking;
+import org.lattice.trust.MerkleTree;
 
 /**
  * Reads the erased spans of one stored history, and makes their {@linkplain Blanks blank} segments.
@@ -26,7 +28,15 @@ import org.lattice.protocol.proto.ErasureProto.Blanking;
  * already. So one signature of the host's serves them all. For any one thread at a time.
  */
 public final class BlankingPass {
+  /** From this format on, a logged plan may have a root in place of its leaves. */
+  public static final int ROOTS_FORMAT = 7;
+
   private static final int BYTES_PER_STEP = 1 << 20;
+
+  /** A plan goes in one frame. Each removal in a span adds a leaf. */
+  private static final int MOST_PLAN_BYTES = RelayPort.MAX_FRAME_BYTES * 7 / 8;
+
+  private static final int HEAD_BYTES = 1 << 10;
 
   private final Store store;
   private final String id;
@@ -39,6 +49,7 @@ public final class BlankingPass {
   /** Null unless the segments are wanted. */
   private @Nullable Deque<Stretch> stretches;
 
+  private @Nullable MerkleTree tree;
   private long reached = -1;
   private ByteString hash = ByteString.EMPTY;
   private ByteString openedAt = ByteString.EMPTY;
@@ -116,6 +127,7 @@ public final class BlankingPass {
   public boolean step() {
     for (long work = 0; work < BYTES_PER_STEP; ) {
       if (failed || spans.isEmpty()) {
+        tree = failed || leaves.isEmpty() || stretches != null ? null : new MerkleTree(leaves);
         return false;
       }
       if (reached < spans.getFirst().getKey()) {
@@ -142,7 +154,29 @@ public final class BlankingPass {
     return failed;
   }
 
+  /** Whether a plan can be logged and sent with its leaves. */
+  public static boolean fitsWhole(Blanking plan) {
+    return plan.getRoot().isEmpty() && plan.getSerializedSize() <= MOST_PLAN_BYTES;
+  }
+
+  /** With its leaves if they fit, and otherwise with their root. */
   public Blanking blanking() {
+    Blanking whole = whole();
+    return fitsWhole(whole)
+        ? whole
+        : whole.toBuilder().clearLeaves().setRoot(tree().rootHash()).build();
+  }
+
+  /** Of all its leaves, once it has ended with some. */
+  public MerkleTree tree() {
+    return requireNonNull(tree);
+  }
+
+  public ByteString firstLeaf() {
+    return leaves.getFirst();
+  }
+
+  Blanking whole() {
     return Blanking.newBuilder()
         .putAllSpans(erased.spans())
         .putAllMessages(erased.messages())
@@ -152,6 +186,9 @@ public final class BlankingPass {
 
   /** Whether it has made the segments that a host has signed, as far as it could read. */
   public boolean matches(Blanking signed) {
+    if (!signed.getRoot().isEmpty()) {
+      return tree != null && tree.rootHash().equals(signed.getRoot());
+    }
     return begins(signed) && (end < erased.mark() || leaves.size() == signed.getLeavesCount());
   }
 
@@ -203,6 +240,6 @@ public final class BlankingPass {
     }
     kept.getLast().segments.add(segment);
     kept.getLast().differs |= openDiffers;
-    keptBytes += segment.bytes().size();
+    keptBytes += segment.bytes().size() + HEAD_BYTES;
   }
 }

@@ -2,12 +2,12 @@ package org.lattice.domain.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Conversation;
 import org.lattice.document.ErasedMessages;
@@ -17,6 +17,7 @@ import org.lattice.domain.proto.RecordsProto.BlankingJob;
 import org.lattice.platform.Store;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Version;
+import org.lattice.protocol.proto.ErasureProto.Blanking;
 import org.lattice.trust.MerkleTree;
 import org.lattice.trust.proto.TrustProto.Proof;
 
@@ -33,7 +34,14 @@ public final class BlankingSwap {
   private final BlankingJob job;
   private final ErasedMessages erased;
   private final BlankingPass pass;
-  private List<Proof> heads = List.of();
+
+  /** The job's, with its leaves. */
+  private Blanking plan;
+
+  /** Null unless those have yet to be made. */
+  private @Nullable BlankingPass survey;
+
+  private @Nullable MerkleTree tree;
   private boolean unread = true;
   private boolean checked;
   private boolean done;
@@ -55,10 +63,23 @@ public final class BlankingSwap {
     this.job = job;
     this.erased = BlankingPass.erasedBy(job.getBlanking());
     this.pass = new BlankingPass(ledger.store(), id, erased, job.getEnd()).keeping();
+    this.plan = job.getBlanking();
+    this.survey =
+        plan.getRoot().isEmpty()
+            ? null
+            : new BlankingPass(ledger.store(), id, erased, job.getEnd());
   }
 
   /** Blocks. Returns whether it should read on before the next {@link #step}. */
   public boolean read() {
+    if (survey != null) {
+      if (!survey.step()) {
+        plan = survey.matches(plan) ? survey.whole() : Blanking.getDefaultInstance();
+        tree = plan.getLeavesCount() == 0 ? null : survey.tree();
+        survey = null;
+      }
+      return true;
+    }
     unread = pass.step();
     checked = false;
     return unread && pass.keptBytes() < BYTES_AT_ONCE;
@@ -84,16 +105,9 @@ public final class BlankingSwap {
   public boolean step() {
     ConversationCopy copy = ledger.conversation(id);
     if (!checked) {
-      boolean fits = unread ? pass.begins(job.getBlanking()) : pass.matches(job.getBlanking());
-      checkState(fits, "%s is not as when it was dropped", id);
+      boolean fits = unread ? pass.begins(plan) : pass.matches(plan);
+      checkState(fits && plan.getLeavesCount() > 0, "%s is not as when it was dropped", id);
       checked = true;
-    }
-    if (heads.isEmpty()) {
-      List<ByteString> leaves = job.getBlanking().getLeavesList();
-      heads =
-          copy.hosted()
-              ? ledger.histories().signHeads(leaves)
-              : new MerkleTree(leaves).proofs(job.getStem());
     }
     for (BlankingPass.Stretch next = pass.nextStretch(); next != null; next = pass.nextStretch()) {
       if (next.differs) {
@@ -108,18 +122,31 @@ public final class BlankingSwap {
     return false;
   }
 
+  /** Of the version before it, and then of each of its segments. */
+  private List<Proof> heads(ConversationCopy copy, BlankingPass.Stretch stretch) {
+    int end = stretch.firstLeaf + stretch.segments.size() + 1;
+    if (copy.hosted()) {
+      return ledger.histories().signHeads(plan.getLeavesList().subList(stretch.firstLeaf, end));
+    }
+    MerkleTree signed = tree == null ? new MerkleTree(plan.getLeavesList()) : tree;
+    tree = signed;
+    return IntStream.range(stretch.firstLeaf, end)
+        .mapToObj(leaf -> signed.proof(leaf, job.getStem()))
+        .toList();
+  }
+
   private void replace(ConversationCopy copy, BlankingPass.Stretch stretch) {
+    List<Proof> heads = heads(copy, stretch);
     long after = stretch.segments.getFirst().after();
     long through = stretch.segments.getLast().end();
     List<Segment> blocks = new ArrayList<>();
     for (StoredBlocks.Block stored : StoredBlocks.row(ledger.store(), id, after)) {
       Segment block = Stored.segment(stored.bytes());
       if (block.after() < after) {
-        blocks.add(
-            block.end() <= after ? block : before(block, after, heads.get(stretch.firstLeaf)));
+        blocks.add(block.end() <= after ? block : before(block, after, heads.getFirst()));
       }
     }
-    int leaf = stretch.firstLeaf;
+    int leaf = 0;
     for (Segment segment : stretch.segments) {
       blocks.add(segment.signed(heads.get(++leaf)));
     }
