@@ -127,12 +127,14 @@ test("an invitation is not sent until an earlier role change has its answer", as
   expect(host.document.participants.get(CAROL)).toBe("reader");
 });
 
-test("typing and changes of other people do not wait for a role change", async () => {
+test("changes of other people do not wait for a role change, and typing only until they are held", async () => {
   bob.conversation.changeRole(CAROL, "owner");
   bob.conversation.changeRole(ANN, "reader");
   bob.conversation.edit((edits) => edits.setParticipant("dave@d.example", "reader"));
   bob.type("!");
   await vi.advanceTimersByTimeAsync(0);
+  expect(bob.link.deltas).toHaveLength(3);
+  await holdAll(bob);
   expect(bob.link.deltas).toHaveLength(4);
 });
 
@@ -145,6 +147,12 @@ async function connect({ link }: Tab): Promise<void> {
 async function holdLast({ link }: Tab): Promise<void> {
   const { writer, number } = link.deltas.at(-1) ?? expect.unreachable();
   link.tell({ case: "held", value: { conversation: ID, writer, number } });
+  await vi.advanceTimersByTimeAsync(0);
+}
+
+async function holdAll({ link }: Tab): Promise<void> {
+  for (const { writer, number } of link.deltas)
+    link.tell({ case: "held", value: { conversation: ID, writer, number } });
   await vi.advanceTimersByTimeAsync(0);
 }
 
@@ -166,6 +174,54 @@ test.each(["this", "the next"])(
     expect(kindsSent(tab).slice(2)).toEqual(["setParticipant"]);
   },
 );
+
+function deleteStart({ conversation }: Tab, then?: () => void): void {
+  conversation.edit((edits) => {
+    const message = edits.document.messages[0] ?? expect.unreachable();
+    edits.delete(message, message.items.slice(0, 5));
+    then?.();
+  });
+}
+
+test.each(["this client", "the next client", "the same edit", "a stored one"])(
+  "an invitation waits for the deletion before it, and typing for the invitation, in %s",
+  async (where) => {
+    const { conversation, client } = bob;
+    const invite = () => conversation.invite(DAN, "reader");
+    bob.cut();
+    deleteStart(bob, where === "the same edit" ? invite : undefined);
+    if (where === "a stored one") client.resend(conversation.prepareInvitation([DAN], "reader"));
+    else if (where !== "the same edit") invite();
+    bob.type("Welcome");
+    const tab = where === "the next client" ? new Tab(host, BOB) : bob;
+    if (tab !== bob) tab.adopt(bob.close());
+    await vi.advanceTimersByTimeAsync(0);
+    await connect(tab);
+    expect(kindsSent(tab)).toEqual(["edit"]);
+    await holdLast(tab);
+    expect(kindsSent(tab)).toEqual(["edit", "setParticipant"]);
+    const [deletion, invitation] = tab.link.deltas;
+    expect(invitation?.ops[0]?.kind.value).toMatchObject({ key: `after.${deletion?.writer}.1` });
+    await holdLast(tab);
+    expect(kindsSent(tab)).toEqual(["edit", "setParticipant", "edit"]);
+  },
+);
+
+test("a group's invitation waits for the ban before it", async () => {
+  bob.conversation.edit((edits) => edits.setAttribute(`!ban.${DAN}`, "1"));
+  bob.conversation.invite("_all@d.example", "reader");
+  await vi.advanceTimersByTimeAsync(0);
+  expect(kindsSent(bob)).toEqual(["setAttribute"]);
+});
+
+test("a removal leaves once the change of that person before it is held", async () => {
+  bob.conversation.changeRole(CAROL, "reader");
+  bob.conversation.edit((edits) => edits.removeParticipant(CAROL));
+  bob.type(" secret");
+  await vi.advanceTimersByTimeAsync(0);
+  await holdLast(bob);
+  expect(kindsSent(bob)).toEqual(["setParticipant", "removeParticipant", "edit"]);
+});
 
 test("a removal does not join the gathering delta that a change of one's own role waits for", async () => {
   host.gatherMs = 500;

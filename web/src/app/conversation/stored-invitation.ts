@@ -1,8 +1,6 @@
 // A page that is going cannot count on a write. So an invitation is stored before it is checked.
 import type { Conversation, Role } from "../../client";
 import { randomId } from "../../client/document/ops";
-import { invitation, roleChange } from "../../client/session/role-changes";
-import { Writer } from "../../client/session/writer";
 import type { Session } from "../account/session";
 
 /** If its tab goes before either call, the next tab carries it out. */
@@ -15,21 +13,17 @@ export interface StoredInvitation {
 
 /** As deltas or, given a `reason`, as a refusal. */
 export function storeInvitation(
-  { address: author, client, store }: Session,
-  { id, head, document }: Conversation,
+  { client, store }: Session,
+  conversation: Conversation,
   { addresses, role }: { addresses: readonly string[]; role: Role },
   reason?: string,
 ): StoredInvitation {
   if (reason) {
     const undone = addresses.map((address) => ({ kind: "setParticipant", address, role }) as const);
-    const refusal = { conversation: id, writer: randomId(), reason, text: "", undone };
+    const refusal = { conversation: conversation.id, writer: randomId(), reason, text: "", undone };
     return { reason, drop: store.refuseIfGone(refusal), carryOut: () => store.refused(refusal) };
   }
-  const turn = store.shared.nextTurn();
-  const deltas = addresses.flatMap((address) => {
-    const write = document?.lists(address) ? roleChange : invitation;
-    return write(new Writer(id, author), address, role, head).map((delta) => ({ ...delta, turn }));
-  });
+  const deltas = conversation.prepareInvitation(addresses, role);
   for (const delta of deltas) store.add(delta);
   return {
     carryOut: () => client.resend(deltas),

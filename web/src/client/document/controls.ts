@@ -26,6 +26,10 @@ export function restrictionKey(what: Restriction): string {
   return `!${what}`;
 }
 
+export function isControlKey(key: string): boolean {
+  return key.startsWith("!");
+}
+
 export function isLockKey(key: string): boolean {
   return LOCK.test(key);
 }

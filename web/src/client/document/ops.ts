@@ -32,6 +32,18 @@ export function isRoleChangeMark(op: Op | undefined): boolean {
   return op?.kind === "setAttribute" && op.key === ROLE_CHANGE_MARK.key && op.value === "";
 }
 
+/** At the start of a writer's first delta: refuse this if that delta of the same author's is refused. */
+export function prerequisiteMark(writer: number, number: number): Op {
+  return { kind: "setAttribute", key: `after.${writer}.${number}`, value: "" };
+}
+
+/** Whether it only says on what condition a role is set. */
+export function isMark(op: Op): boolean {
+  const isPrerequisite =
+    op.kind === "setAttribute" && !op.value && /^after(\.\d+){2}$/.test(op.key);
+  return isPrerequisite || isRoleChangeMark(op);
+}
+
 /** Whether it is a host's mark, which erases the messages that it deletes. */
 export function isErasure({ author, ops }: Change): boolean {
   const last = ops.at(-1);

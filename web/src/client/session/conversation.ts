@@ -16,7 +16,7 @@ import { type Place, placeIn, placeInSnapshot, Presence, samePlace } from "./pre
 import { invitation, roleChange, waitingRolesIn } from "./role-changes";
 import type { OpenRequest, Subscriptions } from "./subscriptions";
 import { Takeover } from "./takeover";
-import { changesPeople } from "./turns";
+import { changesAccess } from "./turns";
 import { typedText, type Typing, typingInDocument } from "./typed-text";
 import type { Submission } from "./submission";
 import { firstHead, type Head, isCreation, Writer } from "./writer";
@@ -141,7 +141,7 @@ export class Conversation {
     return this.parts.outbox.of(this.id).find((backlog) => backlog.deferral)?.deferral?.reason;
   }
 
-  /** Whether a change of participants, and its writer's later edits, wait for their turn to be sent. */
+  /** Whether a change of access, or an edit behind one, waits for its turn to be sent. */
   get awaitsTurn(): boolean {
     return this.parts.outbox.of(this.id).some(({ outOfTurn }) => outOfTurn.length > 0);
   }
@@ -207,38 +207,45 @@ export class Conversation {
     if (this.edits) return change(this.edits);
     this.resume();
     const edits = new Edits(this.document, this.parts.address);
-    const { writer, head } = this;
-    const { announcer, outbox } = this.parts;
-    return announcer.during(() => {
+    return this.parts.announcer.during(() => {
       this.edits = edits;
       try {
         return change(edits);
       } finally {
         this.edits = undefined;
         edits.end();
-        const deltas = outbox.isGathering(writer.id)
-          ? writer.extend(edits.ops, head, edits.document)
-          : writer.edit(edits.ops, head, edits.document);
-        if (edits.ops.some(changesPeople)) outbox.submitInTurn(deltas);
-        else for (const delta of deltas) outbox.submit(delta);
+        this.submitOps(edits);
       }
     });
   }
 
+  /** Sends what an edit has done so far. */
+  private submitOps({ ops: made, document }: Edits): void {
+    const { writer, head } = this;
+    const { outbox } = this.parts;
+    const ops = made.splice(0);
+    const deltas = outbox.isGathering(writer.id)
+      ? writer.extend(ops, head, document)
+      : writer.edit(ops, head, document);
+    if (ops.some(changesAccess)) outbox.submitInTurn(deltas);
+    else for (const delta of deltas) outbox.submit(delta);
+  }
+
   /**
    * As `setParticipant`, but if the host refuses it, as for a misspelt address, no other edit is
-   * refused with it. So it is in `waitingRoles`, not the document, until it is saved.
+   * refused with it. So it is in `waitingRoles`, not the document, until it is saved. It keeps its
+   * place among the edits, and is refused if an unsaved deletion before it is.
    */
   invite(whom: string | readonly string[], role: Role): void {
     const addresses = [...new Set([whom].flat())];
     for (const address of addresses) checkParticipant(address, role);
-    this.edit(({ document }) => {
-      const { address: me, outbox } = this.parts;
+    this.edit((edits) => {
+      const { document } = edits;
       const guests = addresses.filter((address) => !document.lists(address));
       for (const address of addresses) if (document.lists(address)) this.changeRole(address, role);
-      outbox.submitInTurn(
-        guests.flatMap((guest) => invitation(new Writer(this.id, me), guest, role, this.head)),
-      );
+      if (guests.length === 0) return;
+      this.submitOps(edits);
+      this.parts.outbox.submitInTurn(this.writeRoles(guests, role));
     });
   }
 
@@ -259,7 +266,7 @@ export class Conversation {
         edits.setParticipant(address, role);
         return;
       }
-      if (address === me) outbox.giveTypingTurn(this.id);
+      this.submitOps(edits);
       outbox.submitInTurn(roleChange(new Writer(this.id, me), address, role, this.head));
     });
   }
@@ -316,6 +323,22 @@ export class Conversation {
   /** Asks again for a conversation that the server closed. */
   reopen(): void {
     if (["notFound", "removed", "tooMany"].includes(this.access)) this.reload();
+  }
+
+  /** The deltas of an invitation, with their turn, for a program that stores them before `client.resend`. */
+  prepareInvitation(addresses: readonly string[], role: Role): Submission[] {
+    const turn = this.parts.outbox.turnAfterAll(this.id);
+    return this.writeRoles(addresses, role).map((delta) => ({ ...delta, turn }));
+  }
+
+  private writeRoles(addresses: readonly string[], role: Role): Submission[] {
+    const deletions = this.parts.outbox.deletionsIn(this.id);
+    return addresses.flatMap((address) => {
+      const writer = new Writer(this.id, this.parts.address);
+      return this.document?.lists(address)
+        ? roleChange(writer, address, role, this.head)
+        : invitation(writer, address, role, this.head, deletions);
+    });
   }
 
   // The rest is for Client.

@@ -4,11 +4,11 @@ import type { Outgoing } from "./connection";
 import { guarded } from "./listeners";
 import { Pacing } from "./pacing";
 import { Reminders } from "./reminders";
-import { mayFollowHeld, mustFollow, peopleIn, withTurn } from "./turns";
+import { effectOf, mustFollow, withTurn } from "./turns";
 import { isDeparture, type Typing, typingInDeltas } from "./typed-text";
 import type { Submission } from "./submission";
 
-/** How often to look whether another client's earlier change of participants has its answer. */
+/** How often to look whether another client's earlier change of access is held or answered. */
 const TURN_CHECK_MS = 500;
 
 /**
@@ -49,7 +49,7 @@ export interface SubmissionStore {
    * client can type after unsaved text. It is also given deltas again, to replace them.
    */
   written?(): Promise<void>;
-  /** For a store that several clients share. It keeps their changes of participants in order. */
+  /** For a store that several clients share. It keeps their changes of access in order. */
   readonly shared?: {
     /** Higher than any that it has given to any client. */
     nextTurn(): number;
@@ -163,6 +163,68 @@ export class Outbox {
    * unsaved delta is stored before it is sent, so that even after a crash the store has the last.
    */
   submit(submission: Submission): void {
+    const backlog = this.backlogOf(submission);
+    if (!this.isBehindChange(backlog)) {
+      this.take(submission);
+      return;
+    }
+    this.take({ ...submission, turn: this.nextTurn() });
+    this.endGathering(backlog);
+    this.takeTurns();
+  }
+
+  /** As `submit`, for deltas that change access. */
+  submitInTurn(submissions: readonly Submission[]): void {
+    const [first] = submissions;
+    if (!first) return;
+    const turn = this.turnAfterAll(first.conversation, first.writer);
+    for (const submission of submissions) this.take({ ...submission, turn });
+    for (const backlog of this.of(first.conversation)) this.endGathering(backlog);
+    this.takeTurns();
+  }
+
+  /** A turn for a change of access, behind all that writers other than its own have written there. */
+  turnAfterAll(conversation: string, ownWriter?: number): number {
+    const turn = this.nextTurn();
+    for (const backlog of this.of(conversation)) {
+      const { submissions, writer } = backlog;
+      const newest = submissions.at(-1);
+      if (writer === ownWriter) continue;
+      if (newest && newest.turn === undefined && !this.isHeld(newest)) {
+        const inTurn = { ...newest, turn };
+        submissions.splice(-1, 1, inTurn);
+        this.sinceMs.set(inTurn, this.sinceMs.get(newest) ?? performance.now());
+        this.keepAgain(writer);
+      }
+      this.endGathering(backlog);
+    }
+    return this.nextTurn();
+  }
+
+  /** Each writer's last unsaved delta that hides something. */
+  deletionsIn(conversation: string): Submission[] {
+    return this.of(conversation).flatMap(
+      ({ submissions }) => submissions.findLast((it) => effectOf(it).hides) ?? [],
+    );
+  }
+
+  /** Whether the writer's next delta must follow a change that none of its earlier ones follows. */
+  private isBehindChange(backlog: Backlog): boolean {
+    const follows = backlog.outOfTurn.findLast((it) => !effectOf(it).onlySetsRoles)?.turn ?? -1;
+    const isAhead = (it: Submission) =>
+      (it.turn ?? -1) > follows && !this.isHeld(it) && effectOf(it).isChange;
+    return (
+      this.backlogs.size > 1 &&
+      this.of(backlog.conversation).some((it) => it !== backlog && it.submissions.some(isAhead))
+    );
+  }
+
+  /** A delta with a turn is final, so that no later edit shares its place, and any client may repeat it. */
+  private endGathering(backlog: Backlog): void {
+    if (backlog.gatherTimer) this.sendOnceStored(backlog);
+  }
+
+  private take(submission: Submission): void {
     const { store } = this.parts;
     const backlog = this.backlogOf(submission);
     const isDurable = store?.written !== undefined;
@@ -177,30 +239,6 @@ export class Outbox {
     this.resume({ ...submission, last: true });
     this.keep(isDurable ? { ...submission, last: true } : submission);
     if (mustWait && !backlog.gatherTimer) this.sendOnceStored(backlog);
-  }
-
-  /** As `submit`, for deltas that change participants. */
-  submitInTurn(submissions: readonly Submission[]): void {
-    const turn = this.nextTurn();
-    for (const submission of submissions) this.submit({ ...submission, turn });
-    this.takeTurns();
-  }
-
-  /** Puts what has been typed there ahead of the next change of the account's own role. */
-  giveTypingTurn(conversation: string): void {
-    const turn = this.nextTurn();
-    for (const backlog of this.of(conversation)) {
-      const { submissions } = backlog;
-      const newest = submissions.at(-1);
-      if (newest && newest.turn === undefined && !this.isHeld(newest)) {
-        const inTurn = { ...newest, turn };
-        submissions.splice(-1, 1, inTurn);
-        this.sinceMs.set(inTurn, this.sinceMs.get(newest) ?? performance.now());
-        this.keepAgain(backlog.writer);
-      }
-      // A later change that joined it would wait for the one that waits for it.
-      if (backlog.gatherTimer) this.sendOnceStored(backlog);
-    }
   }
 
   /** Stores a writer's deltas as this client's own, so that they stay together with its next ones. */
@@ -239,10 +277,11 @@ export class Outbox {
   }
 
   held({ writer, number }: wire.Held): void {
+    this.reminders.held(Number(writer), Number(number));
     const backlog = this.backlogs.get(Number(writer));
     if (!backlog) return;
     backlog.heldNumber = Math.max(backlog.heldNumber, Number(number));
-    this.takeTurns((it) => it.outOfTurn.some(mayFollowHeld));
+    this.takeTurns();
     this.tryNext();
     this.parts.changed(backlog.conversation);
   }
@@ -304,7 +343,7 @@ export class Outbox {
 
   close(): void {
     for (const backlog of this.backlogs.values()) {
-      if (backlog.gatherTimer) this.sendOnceStored(backlog);
+      this.endGathering(backlog);
       stopTimers(backlog);
     }
   }
@@ -336,13 +375,13 @@ export class Outbox {
   }
 
   /** Each writer's turn is looked for in the same lists, since an invitation of thousands has as many writers. */
-  private takeTurns(mayBeDue: (backlog: Backlog) => boolean = () => true): void {
+  private takeTurns(): void {
     const shared = this.parts.store?.shared;
     const waiting = [...this.backlogs.values()].filter(
-      (it) => it.outOfTurn.length > 0 && !it.turnCheck && mayBeDue(it),
+      (it) => it.outOfTurn.length > 0 && !it.turnCheck,
     );
     for (const conversation of new Set(waiting.map((it) => it.conversation))) {
-      const own = this.changesIn(conversation, []);
+      const own = this.turnsIn(conversation, []);
       const checks = waiting
         .filter((it) => it.conversation === conversation)
         .map((backlog) => ({ backlog, changes: this.dueOf(backlog.outOfTurn, own) }))
@@ -362,7 +401,7 @@ export class Outbox {
     const stored = await guarded(() => shared.unanswered(conversation))?.catch(() => []);
     if (checks.every((check) => check.backlog.turnCheck !== check)) return;
     const unanswered = (stored ?? []).filter((it) => !this.reminders.hasAnswer(it)).map(withTurn);
-    const others = this.changesIn(conversation, unanswered);
+    const others = this.turnsIn(conversation, unanswered);
     for (const check of checks) {
       const { backlog, changes } = check;
       if (backlog.turnCheck !== check) continue;
@@ -381,7 +420,7 @@ export class Outbox {
     this.takeTurns();
   }
 
-  /** Repeats other clients' earlier changes whose turn has come, each after its writer's earlier deltas. */
+  /** Repeats other clients' earlier deltas whose turn has come, each after its writer's earlier deltas. */
   private remindBefore(
     { conversation, turn = 0 }: Submission,
     stored: readonly Submission[],
@@ -392,20 +431,15 @@ export class Outbox {
         .filter((it) => it.writer === writer)
         .sort((a, b) => a.number - b.number);
       const earlier = deltas.filter((it) => (it.turn ?? Infinity) < turn);
-      // One that changes nobody may still be gathering, and be replaced.
-      const last = this.dueOf(earlier, this.changesIn(conversation, stored)).findLast(
-        (it) => peopleIn(it).roles.size > 0,
-      );
+      const last = this.dueOf(earlier, this.turnsIn(conversation, stored)).at(-1);
       if (last) this.reminders.remind(deltas.filter(({ number }) => number <= last.number));
     }
   }
 
-  /** This client's deltas with turns, and the changes of participants among those others. Nobody would repeat their text. */
-  private changesIn(conversation: string, stored: readonly Submission[]): Submission[] {
+  /** The deltas with turns, of this client's and of those others. */
+  private turnsIn(conversation: string, stored: readonly Submission[]): Submission[] {
     const own = this.of(conversation).flatMap((it) => it.submissions);
-    const hasTurn = ({ turn }: Submission) => turn !== undefined;
-    const changes = stored.filter((it) => hasTurn(it) && peopleIn(it).roles.size > 0);
-    return [...own.filter(hasTurn), ...changes];
+    return [...own, ...stored].filter(({ turn }) => turn !== undefined);
   }
 
   /** One writer's deltas with turns, as far as they follow none of the others. */
@@ -416,7 +450,7 @@ export class Outbox {
   }
 
   private isHeld({ writer, number }: Submission): boolean {
-    return number <= (this.backlogs.get(writer)?.heldNumber ?? 0);
+    return number <= (this.backlogs.get(writer)?.heldNumber ?? this.reminders.heldNumber(writer));
   }
 
   private sendInTurn(backlog: Backlog, due: readonly Submission[]): void {

@@ -13,11 +13,17 @@ export class Reminders {
   private readonly planned = new Map<number, { number: number; atMs: number }>();
   /** By writer: the deltas up to this number have their answers. */
   private readonly answered = new Map<number, number>();
+  /** By writer: the server holds the deltas up to this number. */
+  private readonly heldNumbers = new Map<number, number>();
 
   constructor(private readonly send: (submission: Submission) => void) {}
 
   hasAnswer({ writer, number }: Submission): boolean {
     return number <= (this.answered.get(writer) ?? 0);
+  }
+
+  heldNumber(writer: number): number {
+    return this.heldNumbers.get(writer) ?? 0;
   }
 
   /** Takes one writer's deltas from its oldest, for as long as they hold something up. */
@@ -36,6 +42,11 @@ export class Reminders {
   answer(writer: number, number: number): void {
     if (this.planned.has(writer))
       this.answered.set(writer, Math.max(number, this.answered.get(writer) ?? 0));
+  }
+
+  held(writer: number, number: number): void {
+    if (this.planned.has(writer))
+      this.heldNumbers.set(writer, Math.max(number, this.heldNumber(writer)));
   }
 
   deferred(writer: number, retryMs: number): void {

@@ -12,6 +12,6 @@ export interface Submission {
   readonly shifts?: readonly Shift[];
   /** Set if its writer does nothing but change this address's role. */
   readonly roleOf?: string;
-  /** Set if it changes participants, or must keep its place beside such a change. These take effect in this order, whoever writes them. */
+  /** Set if it changes access, or must keep its place beside such a change. These take effect in this order, whoever writes them. */
   readonly turn?: number;
 }

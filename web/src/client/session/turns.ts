@@ -1,63 +1,75 @@
-// A host keeps the order of one writer's deltas, but not that of two writers. So a delta that changes
-// participants has a turn, and is not sent while another writer's, with an earlier turn, has no answer.
-// Text has a turn only where its order against such a change matters.
+// A change of access follows all that its author sent before, and precedes all that comes after. A host
+// keeps only the order of one writer's deltas. So such a change has a turn, as have the deltas of other
+// writers on either side of it, and none is sent until those with earlier turns are held or answered.
 import { fromBinary } from "@bufbuild/protobuf";
 import { decodeOp } from "../document/codec";
-import { bannedBy } from "../document/controls";
-import type { Op, Role } from "../document/ops";
+import { isControlKey } from "../document/controls";
+import { isMark, type Op, type Role } from "../document/ops";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./submission";
 
-interface People {
+interface Effect {
   /** By address: the role that it ends with, or undefined for a removal. */
   readonly roles: ReadonlyMap<string, Role | undefined>;
-  /** Whether its author is one of them, and so may gain or lose the right to change the others. */
-  readonly hasAuthor: boolean;
+  readonly isChange: boolean;
+  /** Whether all that it does is set the roles of others than its author. */
+  readonly onlySetsRoles: boolean;
+  readonly departs: boolean;
+  /** Whether it may take away something that a newcomer should not see. */
+  readonly hides: boolean;
 }
 
-const decoded = new WeakMap<Uint8Array, People>();
+const decoded = new WeakMap<Uint8Array, Effect>();
 
-export function changesPeople({ op }: { readonly op: Op }): boolean {
+/** Whether it changes a participant or a control, such as a ban or a lock. */
+export function changesAccess({ op }: { readonly op: Op }): boolean {
   return op.kind === "setAttribute"
-    ? bannedBy(op.key) !== undefined
+    ? isControlKey(op.key)
     : op.kind === "setParticipant" || op.kind === "removeParticipant";
 }
 
-export function peopleIn({ bytes }: Submission): People {
+function hides(op: Op): boolean {
+  if (op.kind === "edit") return op.steps.some(({ kind }) => kind !== "insert");
+  return op.kind === "deleteMessage" || (op.kind === "setAttribute" && !isMark(op));
+}
+
+export function effectOf({ bytes }: Submission): Effect {
   const known = decoded.get(bytes);
   if (known) return known;
-  const { author, ops } = fromBinary(DeltaSchema, bytes);
+  const { author, ops } = contentsOf(bytes);
   const roles = new Map<string, Role | undefined>();
-  for (const op of ops.map(decodeOp)) {
+  for (const op of ops) {
     if (op.kind === "setParticipant") roles.set(op.address, op.role);
     if (op.kind === "removeParticipant") roles.set(op.address, undefined);
   }
-  const people = { roles, hasAuthor: roles.has(author) };
-  decoded.set(bytes, people);
-  return people;
+  const effect = {
+    roles,
+    isChange: ops.some((op) => changesAccess({ op })),
+    onlySetsRoles:
+      !roles.has(author) && ops.every((op) => op.kind === "setParticipant" || isMark(op)),
+    departs: roles.has(author) && !roles.get(author),
+    hides: ops.some(hides),
+  };
+  decoded.set(bytes, effect);
+  return effect;
+}
+
+function contentsOf(bytes: Uint8Array): { author: string; ops: Op[] } {
+  try {
+    const { author, ops } = fromBinary(DeltaSchema, bytes);
+    return { author, ops: ops.map(decodeOp) };
+  } catch {
+    // The server says what is wrong with it.
+    return { author: "", ops: [] };
+  }
 }
 
 /** Earlier releases stored no turns, and sent role changes first. */
 export function withTurn(stored: Submission): Submission {
-  if (stored.turn !== undefined) return stored;
-  try {
-    return peopleIn(stored).roles.size > 0 ? { ...stored, turn: stored.roleOf ? 0 : 1 } : stored;
-  } catch {
-    // The server says what is wrong with it.
-    return stored;
-  }
+  if (stored.turn !== undefined || !effectOf(stored).isChange) return stored;
+  return { ...stored, turn: stored.roleOf ? 0 : 1 };
 }
 
-/** Whether it may be waiting only for another delta to be held. */
-export function mayFollowHeld(submission: Submission): boolean {
-  const { roles, hasAuthor } = peopleIn(submission);
-  return roles.size === 0 || hasAuthor;
-}
-
-/**
- * Changes of two different people end the same in either order, so neither waits. Between text and
- * a change, the server keeps the order once it holds the earlier.
- */
 export function mustFollow(
   later: Submission,
   earlier: Submission,
@@ -65,9 +77,11 @@ export function mustFollow(
 ): boolean {
   if (earlier.writer === later.writer || (earlier.turn ?? Infinity) >= (later.turn ?? 0))
     return false;
-  const [one, other] = [peopleIn(later), peopleIn(earlier)];
-  if ((one.roles.size === 0 || other.roles.size === 0) && isHeld(earlier)) return false;
-  return (
-    one.hasAuthor || other.hasAuthor || [...one.roles.keys()].some((it) => other.roles.has(it))
-  );
+  const [one, other] = [effectOf(later), effectOf(earlier)];
+  // A server sends a departure behind all that it holds, so no later change may be held yet.
+  if (isHeld(earlier)) return one.isChange && other.departs;
+  // Roles of different people end the same in any order, and thousands may be invited at once.
+  if (one.onlySetsRoles && other.onlySetsRoles)
+    return [...one.roles.keys()].some((it) => other.roles.has(it));
+  return one.isChange || other.isChange;
 }

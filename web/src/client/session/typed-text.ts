@@ -5,7 +5,7 @@ import { stretchesOf } from "../document/edits";
 import { Item, itemsOf } from "../document/item";
 import type { LocalDocument, LocalOp } from "../document/local-document";
 import { markedText } from "../document/marked-text";
-import { isRoleChangeMark, type Op, type Step } from "../document/ops";
+import { isMark, type Op, type Step } from "../document/ops";
 import { isAnnouncement } from "../document/restorations";
 import { DeltaSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./submission";
@@ -102,7 +102,7 @@ function typingOf(messages: readonly Item[][], ops: readonly Op[]): Typing {
     .filter((part) => part !== "")
     .join("\n\n")
     .trim();
-  const isTold = (op: Op) => op.kind !== "addMessage" && !isTitle(op) && !isRoleChangeMark(op);
+  const isTold = (op: Op) => op.kind !== "addMessage" && !isTitle(op) && !isMark(op);
   return { text, others: ops.filter(isTold) };
 }
 

@@ -8,7 +8,7 @@ import { isRoleChangeMark, randomId } from "../document/ops";
 import { type Arrivals, shiftsBefore, takeArrivals } from "../document/shifts";
 import { DeltaSchema, type Op, OpSchema } from "../generated/lattice/document_pb";
 import type { Submission } from "./submission";
-import { changesPeople } from "./turns";
+import { changesAccess } from "./turns";
 
 const LINK_BYTES = 16;
 /** Each keystroke encodes and stores a gathered delta again, so it stays small. */
@@ -88,8 +88,8 @@ export class Writer {
     const newest = this.unconfirmed.get(this.lastNumber) ?? [];
     const all = [...newest, ...ops];
     const items = all.reduce((sum, { marked }) => sum + (marked?.length ?? 1), 0);
-    // A change of participants keeps the turn that it was given.
-    const isFull = items > MOST_GATHERED_ITEMS || newest.some(changesPeople);
+    // A change of access ends its delta, all of which someone whom it shuts out is sent.
+    const isFull = items > MOST_GATHERED_ITEMS || newest.some(changesAccess);
     if (ops.length === 0 || isFull || !this.beforeNewest) return this.edit(ops, base, document);
     this.lastNumber--;
     this.previous = this.beforeNewest;

@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.lattice.document.Delta;
+import java.util.stream.Stream;
 import org.lattice.document.Levels;
 import org.lattice.document.Limits;
 import org.lattice.document.Names;
@@ -50,8 +50,7 @@ public final class Client {
   private final Subscriptions subscriptions = new Subscriptions(this);
   private final List<Writer> due = new ArrayList<>(0);
 
-  /** Those that wait for their {@link Turns turn}, and try again after the next answer. */
-  private final List<Writer> heldBack = new ArrayList<>(0);
+  private final Turns turns = new Turns();
 
   private Credentials credentials;
   private boolean flushQueued;
@@ -186,14 +185,14 @@ public final class Client {
   /**
    * Sends an earlier client's deltas unchanged, which is safe even if they were saved after all.
    * The conversation need not be open. If it is, they show as another writer's once they are saved.
-   * Changes of participants keep their order if this is called in the order of {@link #unsaved},
-   * before any new edit.
+   * Changes of access keep their order if this is called in the order of {@link #unsaved}, before
+   * any new edit.
    */
   public void resend(Unsaved unsaved, WriterListener listener) {
     WriterId id = unsaved.deltas().getFirst().writer();
     checkArgument(id.author().equals(address()), "the deltas were written by %s", id.author());
     checkState(!writers.containsKey(id.id()), "this writer's deltas are already being sent");
-    Writer writer = new Writer(this, unsaved.conversation(), id, listener);
+    Writer writer = newWriter(unsaved.conversation(), id, listener);
     unsaved.deltas().forEach(writer::add);
     wrote(writer);
     if (writer.creates()) {
@@ -231,14 +230,12 @@ public final class Client {
 
   /** Whether the delta that creates the conversation is among the unsaved. */
   boolean isCreating(String conversation) {
-    return writers.values().stream()
-        .anyMatch(writer -> writer.conversation().equals(conversation) && writer.creates());
+    return writersIn(conversation).anyMatch(Writer::creates);
   }
 
   /** The invitations that wait for a creation, and are meant for no other conversation. */
   List<Writer> writersAfterCreation(Writer creator) {
-    return writers.values().stream()
-        .filter(writer -> writer.conversation().equals(creator.conversation()))
+    return writersIn(creator.conversation())
         .dropWhile(writer -> writer != creator)
         .skip(1)
         .filter(Writer::isUnsent)
@@ -246,22 +243,23 @@ public final class Client {
         .toList();
   }
 
-  /** Whether a change of participants must wait for an earlier writer's. */
-  boolean holdsBack(Writer writer, Delta delta) {
-    for (Writer earlier : writers.values()) {
-      if (earlier == writer) {
-        break;
-      }
-      if (earlier.conversation().equals(writer.conversation())
-          && Turns.changesPeople(delta)
-          && earlier.precedes(delta)) {
-        if (!heldBack.contains(writer)) {
-          heldBack.add(writer);
-        }
-        return true;
-      }
-    }
-    return false;
+  Turns turns() {
+    return turns;
+  }
+
+  boolean holdsBack(Writer writer, Turns.Turn turn) {
+    return turns.holdsBack(writer, turn, writers.values());
+  }
+
+  /** A writer whose deltas take their turns after all that has been written there. */
+  Writer newWriter(String conversation, WriterId id, WriterListener listener) {
+    writersIn(conversation).forEach(earlier -> earlier.draft().seal());
+    return new Writer(this, conversation, id, listener);
+  }
+
+  /** Those that have something unsaved. */
+  Stream<Writer> writersIn(String conversation) {
+    return writers.values().stream().filter(writer -> writer.conversation().equals(conversation));
   }
 
   void forget(OpenConversation conversation) {
@@ -276,6 +274,7 @@ public final class Client {
 
   void retire(Writer writer) {
     writers.remove(writer.id().id());
+    turns.retire(writer);
   }
 
   void writerRefused(Writer writer) {
@@ -400,8 +399,7 @@ public final class Client {
     if (writer != null) {
       boolean wasCreating = writer.creates();
       writer.receive(message);
-      heldBack.forEach(this::flushSoon);
-      heldBack.clear();
+      turns.release().forEach(this::flushSoon);
       if (wasCreating && !writer.creates()) {
         askAgainIfLoading(writer.conversation());
       }

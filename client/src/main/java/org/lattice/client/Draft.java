@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.lattice.document.AccessOrder;
 import org.lattice.document.Delta;
 import org.lattice.document.EncodedOp;
 import org.lattice.document.Limits;
@@ -46,7 +47,10 @@ final class Draft {
     this.writer = writer;
   }
 
-  /** Adds one edit, made at the given version, keeping it in one delta if it fits in one. */
+  /**
+   * Adds one edit, made at the given version, keeping it in one delta if it fits in one. No later
+   * edit joins a removal or a ban, whose person would be sent it.
+   */
   void add(List<Op> edit, long version, ByteString hash) {
     EncodedOp[] encoded = new EncodedOp[edit.size()];
     long editBytes = 0;
@@ -61,6 +65,7 @@ final class Draft {
     }
     baseVersion = version;
     baseHash = hash;
+    boolean shutsOut = false;
     for (int i = 0; i < encoded.length; i++) {
       long items = touchedItems(edit.get(i));
       // A mark must stay with the operation after it.
@@ -71,6 +76,10 @@ final class Draft {
       ops.add(encoded[i]);
       bytes += encoded[i].bytes();
       touchedItems += items;
+      shutsOut |= AccessOrder.shutsOut(edit.get(i));
+    }
+    if (shutsOut) {
+      seal();
     }
   }
 

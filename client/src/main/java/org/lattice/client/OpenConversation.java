@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +143,7 @@ public final class OpenConversation {
   /**
    * Changes the document at once. The changes go in one delta unless they are too large for one.
    * They share it with other edits made in the same turn, while disconnected, or while saves are
-   * slow.
+   * slow. A removal or a ban ends the delta with its edit, all of which that person is sent.
    *
    * @return the number of the writer's delta that holds the last of them
    * @throws IllegalStateException unless {@link #isEditable}
@@ -173,8 +174,9 @@ public final class OpenConversation {
 
   /**
    * Adds someone through a writer of its own. So if the host refuses that, as for a misspelt
-   * address, it refuses no other edit with it. The document lists them once it is saved. Until the
-   * listener has its answer, no edit may change them or this account, since it could overtake this.
+   * address, it refuses no other edit with it. It keeps its place among the edits, and is refused
+   * if an unsaved deletion before it is. The document lists them once it is saved. Until the
+   * listener has its answer, no edit may change them or this account.
    *
    * @throws IllegalStateException unless {@link #isEditable}, or inside {@link #edit}
    */
@@ -183,7 +185,11 @@ public final class OpenConversation {
     checkState(editing == null, "an invitation is no part of an edit");
     checkArgument(document().role(address) == null, "%s is a participant already", address);
     Writer own = newWriter(client, id, listener);
-    own.draft().add(List.of(new Op.SetParticipant(address, role)), version, hash);
+    List<Op> ops = new ArrayList<>();
+    client.writersIn(id).forEach(it -> it.lastHiding().ifPresent(last -> ops.add(last.mark())));
+    ops.add(new Op.SetParticipant(address, role));
+    own.draft().add(ops, version, hash);
+    own.draft().seal();
     invitations.put(address, own);
     client.wrote(own);
   }
@@ -545,6 +551,6 @@ public final class OpenConversation {
   }
 
   private static Writer newWriter(Client client, String id, WriterListener listener) {
-    return new Writer(client, id, new WriterId(client.address(), client.newId()), listener);
+    return client.newWriter(id, new WriterId(client.address(), client.newId()), listener);
   }
 }

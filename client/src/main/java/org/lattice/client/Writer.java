@@ -3,10 +3,13 @@ package org.lattice.client;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.lattice.document.AccessOrder;
 import org.lattice.document.Delta;
+import org.lattice.document.Prerequisite;
 import org.lattice.document.WriterId;
 import org.lattice.platform.Loop;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
@@ -28,6 +31,7 @@ final class Writer {
 
   private static final class Pending {
     final Delta delta;
+    final Turns.Turn turn;
 
     /** The bytes of all the writer's earlier deltas. */
     final long offset;
@@ -36,7 +40,8 @@ final class Writer {
     boolean sent;
     long sentNanos;
 
-    Pending(Delta delta, long offset) {
+    Pending(Delta delta, Turns.Turn turn, long offset) {
+      this.turn = turn;
       this.delta = delta;
       this.offset = offset;
     }
@@ -122,7 +127,7 @@ final class Writer {
   }
 
   void add(Delta delta) {
-    pending.put(delta.number(), new Pending(delta, totalBytes));
+    pending.put(delta.number(), new Pending(delta, client.turns().take(this, delta), totalBytes));
     totalBytes += delta.bytes().size();
   }
 
@@ -145,7 +150,7 @@ final class Writer {
     boolean seals = urgent || gatheringNanos() == 0;
     for (Pending next; connection.takesDeltas() && (next = nextInWindow(seals)) != null; ) {
       if (!next.sent) {
-        if (client.holdsBack(this, next.delta)) {
+        if (client.holdsBack(this, next.turn)) {
           return;
         }
         next.sent = true;
@@ -160,10 +165,22 @@ final class Writer {
     }
   }
 
-  /** Whether a later writer's delta must wait for an answer to this one's. */
-  boolean precedes(Delta later) {
-    draft.seal();
-    return pending.values().stream().anyMatch(it -> !it.saved && Turns.mustFollow(later, it.delta));
+  /** Whether another writer's delta must wait for one of these. */
+  boolean precedes(Turns.Turn other) {
+    for (Pending own : pending.values()) {
+      if (!own.saved && other.mustFollow(own.turn, own.delta.number() <= heldNumber)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Its last unsaved delta that hides something, if there is one. */
+  Optional<Prerequisite> lastHiding() {
+    return pending.reversed().values().stream()
+        .filter(it -> it.delta.ops().stream().anyMatch(AccessOrder::hides))
+        .findFirst()
+        .map(it -> new Prerequisite(id.id(), it.delta.number()));
   }
 
   /** For how much longer the draft gathers, or 0. */

@@ -185,7 +185,7 @@ class SavingTest {
   }
 
   @Test
-  void aChangeOfAParticipantWaitsForAnEarlierWritersChangeOfThatPerson() {
+  void aChangeOfAParticipantIsHeldBehindAnEarlierWritersChangeOfThatPerson() {
     String carol = "carol@c.test";
     world.server.hostReachable = false;
     bob.conversation.edit(e -> e.setParticipant(carol, Role.EDITOR));
@@ -195,7 +195,7 @@ class SavingTest {
     assertThat(bob.conversation.saveState()).isEqualTo(SaveState.HELD);
     bob.conversation.edit(e -> e.setParticipant(carol, Role.READER));
     world.settle();
-    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.ON_DEVICE);
+    assertThat(bob.conversation.saveState()).isEqualTo(SaveState.HELD);
 
     world.server.healHost();
     world.settle();

@@ -16,9 +16,10 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.lattice.document.Controls;
+import org.lattice.document.AccessOrder;
 import org.lattice.document.Delta;
 import org.lattice.document.Op;
+import org.lattice.document.Prerequisite;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.Outbox;
 
@@ -29,9 +30,9 @@ import org.lattice.domain.ledger.Outbox;
  * <p>Their first deltas stand in a line. Each names the one before it, which the host then saves
  * first. If the host cannot do that, or the delta is large, it waits until it is first in line.
  *
- * <p>A change of people decides who reads, who may write, and whom a mention calls. So it keeps its
- * place among all of the author's deltas, later ones of editors too. Everything waits only for what
- * was held before it, so nothing waits in a circle.
+ * <p>A {@linkplain AccessOrder change of access} decides who reads, who may write, and whom a
+ * mention calls. So it keeps its place among all of the author's deltas, later ones of editors too.
+ * Everything waits only for what was held before it, so nothing waits in a circle.
  */
 final class Lines {
   private static final int WINDOW = 64;
@@ -45,7 +46,7 @@ final class Lines {
   /** Those of them that others wait for. */
   private final SetMultimap<Line, WriterProgress> awaited = LinkedHashMultimap.create();
 
-  /** The unanswered changes of people, oldest first. */
+  /** The unanswered changes of access, oldest first. */
   private final SetMultimap<Line, Change> changes = LinkedHashMultimap.create();
 
   /** The writers with unanswered later deltas. */
@@ -56,7 +57,7 @@ final class Lines {
 
   private boolean hostKeepsOrder;
 
-  private record Line(String conversation, String author) {
+  record Line(String conversation, String author) {
     static Line of(WriterProgress writer) {
       return new Line(writer.key.conversation(), writer.key.writer().author());
     }
@@ -98,7 +99,7 @@ final class Lines {
       writer.place.small = small;
       forget(writer, _ -> true);
       writer.place.seen = 1;
-      if (changesPeople(first)) {
+      if (isChange(first)) {
         add(new Change(writer, 1, writer.place.ticket));
       }
     }
@@ -120,7 +121,7 @@ final class Lines {
       place.seen = delta.number();
       place.heldAfter.put(place.seen, tickets);
       typists.put(Line.of(writer), writer);
-      if (changesPeople(delta)) {
+      if (isChange(delta)) {
         add(new Change(writer, delta.number(), ++tickets));
       }
     }
@@ -187,7 +188,7 @@ final class Lines {
 
   /** Whether it follows an unanswered change, or is one and follows anything unanswered. */
   boolean waitsForOthers(WriterProgress writer, Delta delta) {
-    boolean isChange = changesPeople(delta);
+    boolean isChange = isChange(delta);
     if ((changes.isEmpty() && !isChange) || delta.number() <= writer.mostSent) {
       return false;
     }
@@ -202,12 +203,15 @@ final class Lines {
             .filter(change -> !first || change.number > 1)
             .map(Change::writer);
     if (isChange) {
+      // Whether it is sent at all may depend on their answers.
+      boolean awaitsFirsts = !first || !Prerequisite.of(delta).isEmpty();
       earlier =
           Streams.concat(
               earlier,
               typists.get(line).stream()
                   .filter(other -> other.place.heldAfter.firstEntry().getValue() <= after),
-              awaited.get(line).stream().takeWhile(other -> !first && other.place.ticket <= after));
+              awaited.get(line).stream()
+                  .takeWhile(other -> awaitsFirsts && other.place.ticket <= after));
     }
     return earlier.anyMatch(other -> !other.equals(writer));
   }
@@ -218,13 +222,8 @@ final class Lines {
   }
 
   /** Departures have their own rule. */
-  static boolean changesPeople(Delta delta) {
-    for (Op op : delta.ops()) {
-      if (Controls.changesAccess(op)) {
-        return !isDeparture(delta);
-      }
-    }
-    return false;
+  static boolean isChange(Delta delta) {
+    return AccessOrder.isChange(delta) && !isDeparture(delta);
   }
 
   static boolean isDeparture(Delta delta) {

@@ -18,6 +18,7 @@ import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.Outbox;
+import org.lattice.domain.ledger.Prerequisites;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.ledger.Signing;
@@ -69,6 +70,7 @@ public final class Submitter {
   private final Link link;
   private final Map<WriterProgress.Key, WriterProgress> writers = new LinkedHashMap<>();
   private final Lines lines = new Lines();
+  private final Unapplied unapplied = new Unapplied();
   private final LinkedHashSet<WriterProgress> awaitingCredit = new LinkedHashSet<>();
   private final LinkedHashSet<WriterProgress> backlog = new LinkedHashSet<>();
 
@@ -152,8 +154,34 @@ public final class Submitter {
     this.retry = new Alarm(term.loop(), this::retry);
   }
 
+  /**
+   * Logs the command that holds a delta, if that must {@linkplain Unapplied take its place} first.
+   * Returns whether it did.
+   */
+  public boolean holdInTurn(Command hold, Delta delta) {
+    String id = hold.getConversation();
+    if (!unapplied.add(id, delta)) {
+      return false;
+    }
+    term.rounds().add(hold, () -> applied(id, delta));
+    return true;
+  }
+
+  private void applied(String conversation, Delta delta) {
+    unapplied.remove(conversation, delta);
+    if (term.ledger().holds(conversation)) {
+      ConversationCopy copy = term.ledger().conversation(conversation);
+      if (copy.outbox().count(delta.writer()) > 0) {
+        held(copy, delta.writer());
+      }
+    }
+  }
+
   /** A delta that is about to enter the outbox. */
   public void hurry(ConversationCopy copy, Delta delta) {
+    if (unapplied.hasChange(copy.id(), delta.writer().author())) {
+      return;
+    }
     WriterProgress writer = progress(copy.id(), delta.writer());
     waits.begin(delta.writer().id() + delta.number());
     if (copy.outbox().count(delta.writer()) == 0) {
@@ -197,13 +225,17 @@ public final class Submitter {
 
   public void held(ConversationCopy copy, WriterId id) {
     WriterProgress writer = progress(copy.id(), id);
-    lineUp(writer, copy.outbox().find(id, 1));
-    lines.held(writer, copy.outbox(), Long.MAX_VALUE);
+    long placed = unapplied.clearThrough(writer);
+    if (placed > 0) {
+      lineUp(writer, copy.outbox().find(id, 1));
+    }
+    lines.held(writer, copy.outbox(), placed);
     long last = copy.outbox().lastNumber(id);
     if (last - copy.outbox().count(id) + 1 < writer.hurriedFirst) {
       // It overtook one that could not be hurried, and that had not reached the outbox yet.
       writer.hurriedFirst = 0;
       writer.sent = 0;
+      writer.mostSent = 0;
     }
     if (last > writer.sent) {
       send(writer);
@@ -425,6 +457,9 @@ public final class Submitter {
   }
 
   private boolean mustWait(WriterProgress writer, Delta delta) {
+    if (delta.number() > unapplied.clearThrough(writer)) {
+      return true;
+    }
     // A host that has gone back to an older release would drop the whole submission.
     if (lines.waitsInLine(writer) || Levels.toRead(delta.ops()) > link.level()) {
       return true;
@@ -433,7 +468,20 @@ public final class Submitter {
       awaitingOthers.add(writer);
       return true;
     }
-    return false;
+    return delta.number() == 1 && writer.mostSent == 0 && refusesUnmet(writer, delta);
+  }
+
+  /** No leader has sent such a delta, since each waits for the answers before it. */
+  private boolean refusesUnmet(WriterProgress writer, Delta delta) {
+    ConversationCopy copy = term.ledger().conversation(writer.key.conversation());
+    var cause = Prerequisites.unmet(term.ledger(), copy, delta);
+    if (cause != null && !writer.refusalLogged && copy.outbox().count(delta.writer()) > 0) {
+      writer.refusalLogged = true;
+      Refusal refusal = Refusals.refusal(copy, delta, cause.code(), cause.getMessage());
+      term.rounds()
+          .add(Command.newBuilder().setConversation(copy.id()).setRefusal(refusal).build());
+    }
+    return cause != null;
   }
 
   private boolean waitsToDepart(WriterProgress writer, Delta delta) {

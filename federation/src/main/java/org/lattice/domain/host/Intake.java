@@ -33,6 +33,7 @@ import org.lattice.domain.budget.Loads;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Epochs;
 import org.lattice.domain.ledger.LeaderTerm;
+import org.lattice.domain.ledger.Prerequisites;
 import org.lattice.domain.ledger.Refusals;
 import org.lattice.domain.ledger.Rounds;
 import org.lattice.domain.ledger.Timekeeper;
@@ -269,13 +270,16 @@ final class Intake implements Rounds.Source {
     long number = delta.number();
     String author = delta.writer().author();
     long editors = number > queue.received ? document.editorGrowth(delta) : 0;
-    Refusal excess = number > queue.received ? Excess.of(delta) : null;
-    if (excess == null) {
-      excess = EditorRoom.refusal(document, author, editors);
+    Refusal cause = number > queue.received ? Excess.of(delta) : null;
+    if (cause == null) {
+      cause = EditorRoom.refusal(document, author, editors);
     }
-    if (excess != null) {
+    if (cause == null && queue.received == 0) {
+      cause = Prerequisites.unmet(term.ledger(), copy, delta);
+    }
+    if (cause != null) {
       if (number == saved + 1) {
-        refuse(copy, delta, excess);
+        refuse(copy, delta, cause);
       }
       return null;
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Delta;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Prerequisite;
 import org.lattice.document.WriterId;
 import org.lattice.domain.follow.HostSubscription;
 import org.lattice.domain.follow.RootConflicts;
@@ -311,15 +312,18 @@ public final class Leader implements Ledger.Listener {
   }
 
   private void hold(Command command) {
+    Delta delta = Stored.delta(command.getHold().getDelta());
+    Submitter submitter = home().host(Names.hostOf(command.getConversation())).submitter();
+    if (submitter.holdInTurn(command, delta)) {
+      return;
+    }
     if (!lease.holds() || command.getHold().getCommitFirst()) {
       // A later leader may have ended the token, so the delta leaves only once it is committed.
       term.rounds().add(command);
       return;
     }
     ConversationCopy copy = ledger.conversation(command.getConversation());
-    Delta delta = Stored.delta(command.getHold().getDelta());
     Tracing.mark(scope, Probe.AT_LEADER, delta);
-    Submitter submitter = home().host(copy.host()).submitter();
     term.rounds()
         .addUnhurried(
             command, delta.number() == 1 ? () -> submitter.decided(copy, delta.writer()) : null);
@@ -401,7 +405,7 @@ public final class Leader implements Ledger.Listener {
 
   @Override
   public void refused(ConversationCopy copy, Refusal refusal) {
-    if (!copy.hosted() && refusal.hasProof()) {
+    if (!copy.hosted() && (refusal.hasProof() || refusal.getCode().equals(Prerequisite.REFUSED))) {
       home().host(copy.host()).submitter().dropped(copy, Refusals.writer(refusal));
     }
   }

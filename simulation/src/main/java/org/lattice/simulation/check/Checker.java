@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.lattice.client.ClientListener;
 import org.lattice.client.OpenConversation;
+import org.lattice.document.Prerequisite;
 import org.lattice.document.Refusal;
 import org.lattice.document.WriterId;
 import org.lattice.domain.ledger.ConversationCopy;
@@ -149,6 +150,8 @@ public final class Checker implements Observer {
       history.refusedByHost(writer, refusal.getNumber(), verdict);
     } else if (refusal.getCode().equals(Refusal.OUTDATED)) {
       history.wishRefused(writer, refusal.getNumber());
+    } else if (refusal.getCode().equals(Prerequisite.REFUSED)) {
+      history.prerequisiteRefused(writer, refusal.getNumber());
     } else if (refusal.getCode().equals(Refusal.TOO_LARGE)) {
       history.excessRefused(writer, refusal.getNumber());
     } else if (refusal.getCode().equals(Refusal.NOT_PARTICIPANT)
@@ -183,7 +186,12 @@ public final class Checker implements Observer {
 
   @Override
   public ClientListener client(String address) {
-    return new ClientWatch(this, address);
+    return new ClientWatch(this, address, false);
+  }
+
+  /** As {@link #client}, for the Java library, which also keeps changes of access in order. */
+  public ClientListener library(String address) {
+    return new ClientWatch(this, address, true);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.lattice.client.ClientListener;
+import org.lattice.document.Delta;
 import org.lattice.document.Entry;
 import org.lattice.document.Names;
 import org.lattice.document.WriterId;
@@ -31,6 +32,7 @@ final class ClientWatch implements ClientListener {
   private final Checker checker;
   private final String address;
   private final String domain;
+  private final boolean keepsOrder;
 
   /** For each unanswered Open, the newest version that the domain had shown anyone by then. */
   private final Map<String, Long> floors = new HashMap<>();
@@ -50,7 +52,8 @@ final class ClientWatch implements ClientListener {
   /** How often the domain had been restored when this connection began. */
   private int restores;
 
-  ClientWatch(Checker checker, String address) {
+  ClientWatch(Checker checker, String address, boolean keepsOrder) {
+    this.keepsOrder = keepsOrder;
     this.checker = checker;
     this.address = address;
     this.domain = Names.domainOf(address);
@@ -78,10 +81,14 @@ final class ClientWatch implements ClientListener {
         }
         refusedBeforeOpen.computeIfAbsent(id, _ -> Set.copyOf(checker.history(id).toldRefused()));
       }
-      case SUBMIT ->
-          checker
-              .history(message.getSubmit().getConversation())
-              .submitted(Stored.delta(message.getSubmit().getDelta()));
+      case SUBMIT -> {
+        History history = checker.history(message.getSubmit().getConversation());
+        Delta delta = Stored.delta(message.getSubmit().getDelta());
+        if (keepsOrder) {
+          history.submittedInTurn(this, delta);
+        }
+        history.submitted(delta);
+      }
       default -> {}
     }
   }

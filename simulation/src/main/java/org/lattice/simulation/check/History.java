@@ -30,6 +30,7 @@ import org.lattice.document.Levels;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Ops;
+import org.lattice.document.Prerequisite;
 import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.RoleChangeMark;
@@ -54,6 +55,7 @@ public final class History {
   private final Predicate<String> wentBack;
   private final Conversation document;
   private final GroupRights groups;
+  private final OrderWatch order = new OrderWatch();
   private final List<Version> versions = new ArrayList<>();
   private final Map<WriterId, Map<Long, Delta>> submitted = new HashMap<>();
   private final Map<WriterId, Long> refusedFrom = new HashMap<>();
@@ -263,6 +265,13 @@ public final class History {
     return versions.get((int) version - 1);
   }
 
+  /** Before {@link #submitted}, for a client that keeps the order of changes of access. */
+  void submittedInTurn(Object client, Delta delta) {
+    if (!submitted.getOrDefault(delta.writer(), Map.of()).containsKey(delta.number())) {
+      order.sent(client, delta, document);
+    }
+  }
+
   void submitted(Delta delta) {
     groups.submitted(delta);
     submitted
@@ -275,6 +284,11 @@ public final class History {
     long number = version.number();
     if (number == head() + 1 && domain.equals(Names.hostOf(id))) {
       extend(version);
+      // A domain that has gone back may have lost a delta that it held, which then comes late.
+      Delta delta = version.entry().delta();
+      if (!wentBack.test(Names.domainOf(delta.writer().author()))) {
+        order.saved(delta, document, id);
+      }
     }
     require(
         isHashAt(number, version.hash())
@@ -332,6 +346,25 @@ public final class History {
     if (!Names.isServer(writer.author()) && Excess.of(sent(writer, number)) != null) {
       refuseAtHome(writer, number);
     }
+  }
+
+  void prerequisiteRefused(WriterId writer, long number) {
+    require(
+        lacksPrerequisite(sent(writer, number)),
+        "%s: delta %d of %s follows none that was refused",
+        id,
+        number,
+        writer);
+    refuseAtHome(writer, number);
+  }
+
+  private boolean lacksPrerequisite(Delta delta) {
+    String author = delta.writer().author();
+    return Prerequisite.of(delta).stream()
+        .anyMatch(
+            named ->
+                refusedFrom.getOrDefault(new WriterId(author, named.writer()), Long.MAX_VALUE)
+                    <= named.number());
   }
 
   private void refuseAtHome(WriterId writer, long number) {
@@ -586,6 +619,9 @@ public final class History {
     }
     if (code.equals(Refusal.TOO_LARGE) && Excess.of(delta) != null) {
       return true; // It is refused before any check that could give another code.
+    }
+    if (code.equals(Prerequisite.REFUSED)) {
+      return lacksPrerequisite(delta);
     }
     if (code.equals(Refusal.EXISTS)) {
       return delta.creates() && document.version() > 0;

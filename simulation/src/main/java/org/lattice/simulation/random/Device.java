@@ -193,7 +193,7 @@ final class Device implements ConversationListener {
 
   private User connect() {
     int node = world.dice().between(0, SimulatedDomain.NODES - 1);
-    User next = world.federation().user(address, node, world.checker().client(address));
+    User next = world.federation().user(address, node, world.checker().library(address));
     next.transport().setDelayNanos(1000L * world.dice().scaled(100, 50_000));
     if (world.dice().oneIn(3)) {
       next.client().watchInbox();
