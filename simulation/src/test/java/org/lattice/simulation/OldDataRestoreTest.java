@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
 import org.lattice.document.Attributes;
@@ -155,8 +156,8 @@ final class OldDataRestoreTest extends ErasureStory {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHoldDoesNotKeepWhatHadBeenDroppedBeforeIt(boolean whole) {
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void aHoldDoesNotKeepWhatHadBeenDroppedBeforeIt(boolean whole, boolean leftOut) {
     change(say(7, SECRET));
     ByteString backup = backUp(A);
     var message = MessageChoice.newBuilder().addIds(7).build();
@@ -164,7 +165,7 @@ final class OldDataRestoreTest extends ErasureStory {
     federation.runFor(ofMinutes(3));
     hold(A, ALICE);
 
-    restore(backup);
+    host.restoreOverOldData(backup, leftOut ? Set.of(OWN) : Set.of());
     federation.runFor(ofMinutes(3));
 
     assertThat(text(A, OWN)).doesNotContain(SECRET);

@@ -88,6 +88,10 @@ public final class OldDataSearch {
             .values()
             .forEach(keys::removeAll);
         for (WithdrawalSearch search : searches) {
+          Findings kept = search.kept(old, keys);
+          if (kept.getWithdrawalsCount() > 0) {
+            findings.add(kept);
+          }
           for (Findings found : search.in(old, keys)) {
             places.add(findings.size());
             findings.add(found);

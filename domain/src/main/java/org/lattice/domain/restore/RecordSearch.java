@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.ErasureMark;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
@@ -43,7 +44,7 @@ final class RecordSearch {
   private final Store restored;
   private final Store old;
 
-  /** Each key once, since a change does not read its own writes. What keeps goes first. */
+  /** Each key once, since a change does not read its own writes. */
   private final Map<ByteString, ByteString> rows = new LinkedHashMap<>();
 
   RecordSearch(String domain, Store restored, Store old) {
@@ -87,18 +88,26 @@ final class RecordSearch {
   }
 
   /** The holds come too, since a late node may reach this shard before the root. */
-  void findOf(Predicate<String> conversations, Findings.Builder found) {
+  void findKept(Predicate<String> conversations, Findings.Builder found) {
     addAll(Keys.LEGAL_HOLD, _ -> true);
     addAll(Keys.KEPT_BEFORE, conversations);
-    Map<String, ErasureRow> erasures = new LinkedHashMap<>();
-    forEach(
-        Keys.ERASURE.of(),
-        (key, row) -> {
-          if (conversations.test(Keys.name(key, 1))) {
-            erasures.put(Keys.name(key, 1), Stored.parse(ErasureRow.parser(), row));
+    forEachErasure(
+        conversations,
+        (id, row) -> {
+          if (row.getStage() != ErasureStage.DROPPED) {
+            addKept(id);
           }
         });
-    erasures.forEach(this::addErasure);
+    for (String id : Stored.names(old, Keys.BLANKING.of())) {
+      if (conversations.test(id) && !isDropped(Erasures.ofMessages(old, id))) {
+        addKept(id);
+      }
+    }
+    give(found);
+  }
+
+  void findErased(Predicate<String> conversations, Findings.Builder found) {
+    forEachErasure(conversations, this::addErasure);
     Stored.names(old, Keys.BLANKING.of()).stream()
         .filter(conversations)
         .forEach(this::addErasedMessages);
@@ -108,32 +117,47 @@ final class RecordSearch {
     give(found);
   }
 
+  private void forEachErasure(Predicate<String> which, BiConsumer<String, ErasureRow> visitor) {
+    forEach(
+        Keys.ERASURE.of(),
+        (key, row) -> {
+          if (which.test(Keys.name(key, 1))) {
+            visitor.accept(Keys.name(key, 1), Stored.parse(ErasureRow.parser(), row));
+          }
+        });
+  }
+
   private void addErasure(String id, ErasureRow row) {
     byte[] backedUp = restored.get(Keys.ERASURE.of(id));
-    if (row.getStage() != ErasureStage.DROPPED) {
-      addKept(id);
-    } else if (backedUp == null
-        || Stored.parse(ErasureRow.parser(), backedUp).getStage() != ErasureStage.DROPPED) {
-      var dropped = KeptBefore.newBuilder().setDroppedCreatedMs(row.getErasure().getCreatedMs());
-      add(KeptRows.row(id, dropped.build()));
+    if (backedUp != null
+        && Stored.parse(ErasureRow.parser(), backedUp).getStage() == row.getStage()) {
+      return;
     }
+    KeptBefore.Builder before = KeptBefore.newBuilder();
+    if (row.getStage() == ErasureStage.DROPPED) {
+      before.setDroppedCreatedMs(row.getErasure().getCreatedMs());
+    }
+    if (Names.isHostedBy(id, domain)) {
+      before.addAllMembers(row.getHeardMap().keySet()).addAllOwners(row.getOwnersList());
+    }
+    add(KeptRows.row(id, before.build()));
     if (backedUp == null) {
-      if (Names.isHostedBy(id, domain)) {
-        var told = KeptBefore.newBuilder().addAllMembers(row.getHeardMap().keySet());
-        add(KeptRows.row(id, told.addAllOwners(row.getOwnersList()).build()));
-      }
       add(Stored.put(Keys.ERASURE_FOUND.of(id), row.getErasure().toByteString()));
     }
   }
 
+  private static boolean isDropped(@Nullable BlankingRow row) {
+    return row != null && row.getStage() != BlankingRow.Stage.HIDDEN;
+  }
+
   private void addErasedMessages(String id) {
     BlankingRow row = requireNonNull(Erasures.ofMessages(old, id));
-    if (row.getStage() == BlankingRow.Stage.HIDDEN) {
-      addKept(id);
-    }
     BlankingRow backedUp = Erasures.ofMessages(restored, id);
-    if (backedUp == null || backedUp.getMark() != row.getMark()) {
-      BlankingNotice.Builder notice = BlankingNotice.newBuilder().setMark(row.getMark());
+    if (backedUp == null
+        || backedUp.getMark() != row.getMark()
+        || (isDropped(row) && !isDropped(backedUp))) {
+      BlankingNotice.Builder notice =
+          BlankingNotice.newBuilder().setMark(row.getMark()).setDropped(isDropped(row));
       if (Names.isHostedBy(id, domain)) {
         notice.setBlanking(erasedMessages(id));
       }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.lattice.document.Names;
-import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.LegalHolds;
@@ -15,7 +14,6 @@ import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.ledger.StoredBlocks;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.LedgerProto.ConversationRow;
-import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.domain.proto.RecordsProto.ErasureStage;
 import org.lattice.domain.proto.WithdrawalsProto.Extent;
 import org.lattice.domain.proto.WithdrawalsProto.Salvage;
@@ -102,7 +100,6 @@ final class SalvageSearch {
       addRows(Keys.VOUCHED.of(id));
       addBlocks(id, backedUp.getVersion(), end, Math.min(sure, end));
     }
-    addDrop(id);
     addFiles(id);
   }
 
@@ -118,18 +115,6 @@ final class SalvageSearch {
           added(one.build());
         }
       }
-    }
-  }
-
-  private void addDrop(String id) {
-    BlankingRow its = Erasures.ofMessages(old.store(), id);
-    BlankingRow backedUp = Erasures.ofMessages(restored, id);
-    if (its != null
-        && its.getStage() != BlankingRow.Stage.HIDDEN
-        && (backedUp == null
-            || backedUp.getMark() != its.getMark()
-            || backedUp.getStage() == BlankingRow.Stage.HIDDEN)) {
-      added(part.addDropsBuilder().setConversation(id).setMark(its.getMark()).build());
     }
   }
 

@@ -24,14 +24,12 @@ import org.lattice.domain.files.FileId;
 import org.lattice.domain.ledger.Appends;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
-import org.lattice.domain.ledger.KeptRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.WithdrawalsProto.Extent;
-import org.lattice.domain.proto.WithdrawalsProto.KeptBefore;
 import org.lattice.domain.proto.WithdrawalsProto.Salvage;
 import org.lattice.domain.service.Services;
 import org.lattice.platform.Alarm;
@@ -108,8 +106,6 @@ final class Salvager {
       step = logRows(services);
     } else if (part.getBlocksCount() > 0) {
       step = logBlocks(services);
-    } else if (part.getDropsCount() > 0) {
-      step = logDrops(services);
     } else if (part.getFilesCount() > 0) {
       step = logFile(services, part.getFiles(0));
     } else if (parts.hasNext()) {
@@ -216,21 +212,6 @@ final class Salvager {
     if (misfits.add(id) && wasSaved) {
       doubts.add(Doubts.ofPart("versions", id, "only in old data, which has another history"));
     }
-  }
-
-  private CompletableFuture<?> logDrops(Services services) {
-    Ledger ledger = services.ledger();
-    List<Row> rows = new ArrayList<>();
-    for (Salvage.Drop drop : part.getDropsList()) {
-      String id = drop.getConversation();
-      if (ledger.holds(id)
-          && !misfits.contains(id)
-          && ledger.conversation(id).erasureMark() == drop.getMark()) {
-        KeptBefore found = KeptBefore.newBuilder().setDroppedMark(drop.getMark()).build();
-        rows.add(KeptRows.row(id, KeptRows.union(KeptRows.of(ledger.store(), id), found)));
-      }
-    }
-    return write(services, rows).thenRun(() -> part = part.toBuilder().clearDrops().build());
   }
 
   /** Only one that the history names, and that has not been erased since, is due. */

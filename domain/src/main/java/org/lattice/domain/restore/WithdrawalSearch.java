@@ -80,6 +80,17 @@ final class WithdrawalSearch {
             domain, restored, old, id -> both.contains(ShardKey.of(id, domain)), spool);
   }
 
+  /** What must be logged before any history, whose erasures could otherwise be carried out. */
+  Findings kept(OldShard old, RangeSet<Long> keys) {
+    RangeSet<Long> both = own(keys);
+    Findings.Builder found = describe(old).setKeeps(true);
+    if (!both.isEmpty() && isNews(old, describe(old))) {
+      new RecordSearch(domain, restored, old.store())
+          .findKept(id -> both.contains(ShardKey.of(id, domain)), found);
+    }
+    return found.build();
+  }
+
   /** Of its conversations, only those with these keys count. */
   List<Findings> in(OldShard old, RangeSet<Long> keys) {
     RangeSet<Long> both = own(keys);
@@ -99,7 +110,7 @@ final class WithdrawalSearch {
             old.epoch() != epoch && Epochs.lineage(restored).contains(old.epoch()),
             id -> both.contains(ShardKey.of(id, domain)),
             one -> found.addWithdrawalsBuilder().setParticipant(one));
-        records.findOf(id -> both.contains(ShardKey.of(id, domain)), found);
+        records.findErased(id -> both.contains(ShardKey.of(id, domain)), found);
       }
       if (shard == ShardMap.ROOT && old.shard() == ShardMap.ROOT) {
         findBlocks(old, found);

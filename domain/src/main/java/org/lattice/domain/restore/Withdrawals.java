@@ -376,16 +376,17 @@ public final class Withdrawals {
   }
 
   /**
-   * Salvage goes first, the latest restore's before those whose histories it may have given up.
-   * Then comes what is later than the backup, an earlier restore's before one that may cover it. Of
-   * one epoch, the log that went furthest is first. The end shows that the node is making progress.
+   * Holds go first, and then salvage, the latest restore's before those whose histories it may have
+   * given up. Then comes what is later than the backup, an earlier restore's before one that may
+   * cover it. Of one epoch, the log that went furthest is first. The end shows that the node is
+   * making progress.
    */
   private ByteString bid(Findings found) {
     boolean isSalvage = found.getSalvageCount() > 0;
     Coverage coverage = found.getCoverage();
     return ByteString.copyFrom(
         ByteBuffer.allocate(5 * Integer.BYTES + Long.BYTES)
-            .putInt(isSalvage ? 3 : found.getLater() ? 2 : 1)
+            .putInt(found.getKeeps() ? 4 : isSalvage ? 3 : found.getLater() ? 2 : 1)
             .putInt(
                 isSalvage
                     ? Coverages.epochs(coverage)

@@ -2,6 +2,7 @@ package org.lattice.domain.erasure;
 
 import static org.lattice.domain.schedule.Nanos.SECOND;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,15 @@ import org.lattice.document.ErasureMark;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
 import org.lattice.domain.ledger.FoundRows;
+import org.lattice.domain.ledger.KeptRows;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Restores;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
+import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.domain.proto.RecordsProto.BlankingStep;
+import org.lattice.domain.proto.WithdrawalsProto.KeptBefore;
 import org.lattice.platform.Alarm;
 import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
 
@@ -72,8 +76,24 @@ final class FoundBlankings implements Ledger.Listener {
     ConversationCopy copy = ledger.conversation(id);
     if (copy.isErased()
         || (copy.hosted() ? isErasedAgain(copy, found) : hasCaughtUp(copy, found))) {
-      term.rounds().add(Stored.write(Stored.delete(key)));
+      List<Row> rows = new ArrayList<>(List.of(Stored.delete(key)));
+      if (found.getDropped() && !copy.isErased()) {
+        KeptBefore.Builder kept = KeptRows.of(ledger.store(), id).toBuilder();
+        rows.add(KeptRows.row(id, kept.setDroppedMark(markFor(copy, found)).build()));
+      }
+      term.rounds().add(Stored.write(rows));
     }
+  }
+
+  /** The mark that erases nothing but what was found, or 0. A host may have repeated it. */
+  private long markFor(ConversationCopy copy, BlankingNotice found) {
+    if (!copy.hosted()) {
+      return found.getMark();
+    }
+    Set<Long> erased = ledger.documents().of(copy).erased().messages().keySet();
+    return found.getBlanking().getMessagesMap().keySet().containsAll(erased)
+        ? copy.erasureMark()
+        : 0;
   }
 
   /** One that has left never gets the mark, and asks its host what it erased. */

@@ -124,7 +124,12 @@ final class Branch {
       }
     }
     heads.read(segment, counts, nowNanos);
-    blanked.read(segment);
+    blanked.read(
+        segment,
+        at ->
+            at > copy.version()
+                ? null
+                : histories.after(copy, at - 1).versionsAfter(at - 1).getFirst().entry());
     if (parting == null) {
       seam.read(segment);
     }

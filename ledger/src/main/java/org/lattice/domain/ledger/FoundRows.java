@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.stream.Stream;
 import org.lattice.domain.proto.LedgerProto.Row;
 import org.lattice.platform.Store;
 import org.lattice.protocol.proto.ErasureProto.BlankingNotice;
@@ -19,9 +20,14 @@ public final class FoundRows {
     return Stored.put(Keys.BLANKING_FOUND.of(conversation), found.toByteString());
   }
 
-  /** The later mark, and each message with the last version in which either erases it. */
+  /**
+   * The later mark, whether that was dropped, and each message with the last version in which
+   * either erases it.
+   */
   public static BlankingNotice union(BlankingNotice one, BlankingNotice other) {
-    BlankingNotice.Builder both = one.toBuilder().setMark(Math.max(one.getMark(), other.getMark()));
+    long mark = Math.max(one.getMark(), other.getMark());
+    boolean dropped = Stream.of(one, other).anyMatch(it -> it.getMark() == mark && it.getDropped());
+    BlankingNotice.Builder both = one.toBuilder().setMark(mark).setDropped(dropped);
     other
         .getBlanking()
         .getMessagesMap()

@@ -376,8 +376,10 @@ class RestoredAccessTest {
     alice.call("POST conversations", withAnn).ok();
     alice.call("DELETE " + other + "/participants/ann@a.test").ok();
     domain.nodes().forEach(node -> node.process().kill());
+    var choices = new BackupFile.Choices(true, Set.of("a.test/pad", "a.test/other"));
     for (LocalNode node : domain.nodes()) {
-      var _ = BackupFile.restore(node.config(), new ByteArrayInputStream(backup), true);
+      List<InputStream> files = List.of(new ByteArrayInputStream(backup));
+      var _ = BackupFile.restore(node.config(), files, choices, _ -> {});
     }
     LocalNode first = domain.nodes().getFirst();
     LocalNode late = domain.nodes().getLast();
