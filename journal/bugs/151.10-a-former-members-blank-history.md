@@ -16,7 +16,9 @@
 | A sealed plan, which the member keeps and gives back | It needs two new fields and a row at each member, and helps neither members on 0.6.0 nor past erasures. The blank history is signed already, and says the same. |
 | Go on from an invented hash, with no mark | Followers refuse the next delta whose base is the last blank version, unless a span covers it. |
 
-**What is left.** A message that never had anything but asterisks, typed within the span, is taken for erased. A former member that still keeps the text under a hold shows nothing, so its word does not erase it again.
+A second tester found two faults in the reading. It forgot what it had seen at each mark, though a later span can begin before that (`earlier_mark_hides_an_erasure_that_a_former_member_knows`). And it erased a message of asterisks that the backup had as such (`restore_erases_a_message_of_asterisks`).
+
+**What is left.** A message of nothing but asterisks, typed within the span and after the backup, is taken for erased. A former member that still keeps the text under a hold shows nothing, so its word does not erase it again.
 A host that 0.6.0 has already chained to a stand-in cannot be mended at this rule level: continue that conversation in a successor.
 
 **Tests.** `OldDataRestoreTest.aHostGoesOnFromAFormerMembersBlankHistoryAndErasesAgain`, and the system cases `restored_host_builds_on_a_former_members_blank_history`, `restore_forgets_an_erasure_that_a_former_member_knows` and `repeated_erasure_after_a_restore_waits_for_a_former_member`.

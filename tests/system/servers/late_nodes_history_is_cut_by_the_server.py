@@ -2,7 +2,10 @@
 
 After the backup Nia gets an account and is invited, and Ann writes on. Two nodes lose their disks,
 all are restored, and the third starts late. As soon as it has logged the invitation, the server
-states that Nia is unknown, so the rest no longer fits. In the control it starts with the others."""
+states that Nia is unknown, so the rest no longer fits. In the control it starts with the others.
+
+Tags: known issue
+"""
 
 import os
 import shutil

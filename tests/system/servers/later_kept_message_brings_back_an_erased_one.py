@@ -2,7 +2,10 @@
 
 After the backup Ann erases a password, and the domain says `erased`. Then a hold is placed, and she
 erases a second message, which is kept. The domain is restored over its old data, which shows the
-first as dropped. The operator's record has the password again. The control erases no second one."""
+first as dropped. The operator's record has the password again. The control erases no second one.
+
+Tags: known issue
+"""
 
 from access import back_up, restore
 from erasing import SECRET, all_say_erased, await_state, erase, state
