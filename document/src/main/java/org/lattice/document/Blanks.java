@@ -41,6 +41,16 @@ public final class Blanks {
     return one.equals(other) || isStandIn(one) || isStandIn(other);
   }
 
+  /**
+   * Whether two entries of one version, blank or not, are the same. A host that orders a delta
+   * again after a restore gives it another time.
+   */
+  public static boolean agree(Entry one, Entry other) {
+    return one.timeMillis() == other.timeMillis()
+        && one.delta().writer().equals(other.delta().writer())
+        && one.delta().number() == other.delta().number();
+  }
+
   static ByteString standIn(ByteString hash) {
     return ByteString.copyFrom(
         NO_HASH.substring(0, ZEROS).concat(hash.substring(ZEROS)).toByteArray());

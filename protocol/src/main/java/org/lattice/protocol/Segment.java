@@ -202,6 +202,10 @@ public final class Segment {
   }
 
   /** Cheaper than {@link #versions}: it computes no hash and reads no signature. */
+  public Version at(long version) {
+    return versionsAfter(version - 1).getFirst();
+  }
+
   public List<Entry> entries() {
     return versions != null
         ? Lists.transform(versions, Version::entry)

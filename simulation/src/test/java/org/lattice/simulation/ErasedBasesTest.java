@@ -11,6 +11,7 @@ import static org.lattice.simulation.User.FIRST_MESSAGE;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.lattice.document.Attributes;
 import org.lattice.document.Controls;
@@ -25,7 +26,6 @@ import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Outcome;
 import org.lattice.domain.program.Successor;
 import org.lattice.domain.program.Write;
-import org.lattice.domain.proto.RecordsProto.BlankingRow;
 import org.lattice.protocol.proto.ClientProto.ClientMessage;
 import org.lattice.protocol.proto.ClientProto.ServerMessage;
 import org.lattice.protocol.proto.ClientProto.Update;
@@ -77,7 +77,7 @@ final class ErasedBasesTest extends ErasureStory {
     Erasures atB = requireNonNull(nodeOf(BOB).domain().services()).ledger().erasures();
     federation.await(
         "Bob's server may scrub",
-        () -> atB.ofMessages(PAD) instanceof BlankingRow row && row.getStage() == DROPPED);
+        () -> Stream.ofNullable(atB.ofMessages(PAD)).anyMatch(row -> row.getStage() == DROPPED));
     federation.linkDown(B);
     assertThat(await(write(BOB, "held").apply(PAD, insertAt(base, 0))))
         .isInstanceOf(Outcome.Held.class);

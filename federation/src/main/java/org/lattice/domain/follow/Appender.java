@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
 import org.lattice.document.Levels;
 import org.lattice.document.Names;
@@ -24,6 +25,7 @@ import org.lattice.domain.tracing.Tracing;
 import org.lattice.protocol.BadHistoryException;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.Signatures;
+import org.lattice.protocol.Version;
 import org.lattice.protocol.proto.FederationProto.Head;
 
 /** Checks one peer's segments against what this domain holds, and logs those that continue it. */
@@ -42,6 +44,12 @@ public class Appender {
 
   /** By conversation that ends at a cut, the host's history, while it is being read up to there. */
   private final Map<String, Seam> seams = new HashMap<>();
+
+  /**
+   * Those that a segment continues only as far as a stand-in can tell. The peer's history is read
+   * again from before their last version, until its entry there has been found to be ours.
+   */
+  private final Map<String, Boolean> lastEntryAgrees = new HashMap<>();
 
   /** Those whose earlier history failed its check, and that must go on without it. */
   private final Set<String> unmendable = new HashSet<>();
@@ -83,7 +91,10 @@ public class Appender {
       return seam.reached();
     }
     Segment last = unapplied.get(copy.id());
-    return last == null ? copy.version() : last.end();
+    if (last != null) {
+      return last.end();
+    }
+    return lastEntryAgrees.getOrDefault(copy.id(), true) ? copy.version() : copy.version() - 1;
   }
 
   boolean isIdle() {
@@ -93,10 +104,12 @@ public class Appender {
   /** The next connection's host may have another history, which only our own head can show. */
   void disconnected() {
     seams.clear();
+    lastEntryAgrees.clear();
     unmendable.clear();
   }
 
   void appended(ConversationCopy copy) {
+    lastEntryAgrees.remove(copy.id());
     Segment last = unapplied.remove(copy.id());
     if (last != null && last.end() > copy.version()) {
       unapplied.put(copy.id(), last);
@@ -106,6 +119,7 @@ public class Appender {
   /** What is on its way will not apply. Returns whether anything was. */
   boolean forget(ConversationCopy copy) {
     seams.remove(copy.id());
+    lastEntryAgrees.remove(copy.id());
     return unapplied.remove(copy.id()) != null;
   }
 
@@ -135,8 +149,12 @@ public class Appender {
         unmendable.add(copy.id());
       }
     }
+    if (stepsBack(copy, segment)) {
+      return Outcome.KNOWN;
+    }
+    Forks.Conflict hidden = hiddenConflict(copy, segment);
     long proposed = proposed(copy);
-    boolean agrees = agrees(copy, segment);
+    boolean agrees = hidden == null && agrees(copy, segment);
     if (agrees && segment.end() <= proposed) {
       return Outcome.KNOWN;
     }
@@ -150,7 +168,10 @@ public class Appender {
     }
     if (!agrees) {
       long at = Math.min(proposed, segment.end());
-      var conflict = new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
+      var conflict =
+          hidden != null
+              ? hidden
+              : new Forks.Conflict(Screening.head(segment), at, segment.hashAt(at));
       if (!forks.examine(copy, conflict, _ -> link.blame("signed two histories of " + copy.id()))) {
         throw new BadHistoryException(
             "version " + segment.end() + " does not continue the history");
@@ -163,6 +184,47 @@ public class Appender {
     }
     // Checking here spares the siblings, when this node would have to check anyway.
     return log(copy, received, copy.pinned() || suspect, hurried);
+  }
+
+  /** Whether the segment must wait, since it begins just after the entry that is to be compared. */
+  protected final boolean stepsBack(ConversationCopy copy, Segment segment) {
+    boolean steps = segment.after() == copy.version() && needsLastEntry(copy, segment);
+    if (steps) {
+      lastEntryAgrees.put(copy.id(), false);
+    }
+    return steps;
+  }
+
+  /** Whether a segment that need not {@linkplain #stepsBack wait} has another last entry. */
+  protected final boolean hidesConflict(ConversationCopy copy, Segment segment) {
+    return hiddenConflict(copy, segment) != null;
+  }
+
+  private boolean needsLastEntry(ConversationCopy copy, Segment segment) {
+    if (segment.end() < copy.version() || unapplied.containsKey(copy.id())) {
+      return false;
+    }
+    Boolean known = lastEntryAgrees.get(copy.id());
+    if (known != null || segment.end() == copy.version()) {
+      return Boolean.FALSE.equals(known);
+    }
+    ByteString theirs = segment.hashAt(copy.version());
+    return copy.version() > 0 && !theirs.equals(copy.hash()) && Blanks.agree(theirs, copy.hash());
+  }
+
+  private Forks.@Nullable Conflict hiddenConflict(ConversationCopy copy, Segment segment) {
+    if (!needsLastEntry(copy, segment)) {
+      return null;
+    }
+    Version theirs = segment.at(copy.version());
+    var conflict =
+        new Forks.Conflict(Screening.head(segment), copy.version(), theirs.hash(), theirs.entry());
+    if (conflict.isWith(term.ledger().histories(), copy)) {
+      lastEntryAgrees.remove(copy.id());
+      return conflict;
+    }
+    lastEntryAgrees.put(copy.id(), true);
+    return null;
   }
 
   /**

@@ -5,9 +5,12 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
+import org.lattice.document.Entry;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Documents;
+import org.lattice.domain.ledger.Histories;
 import org.lattice.domain.ledger.LeaderTerm;
 import org.lattice.domain.ledger.SignerGate;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -31,8 +34,23 @@ final class Forks {
   private final BackgroundWork background;
   private final Set<String> examined = new HashSet<>();
 
-  /** A signed head, and the hash that its history has at a version where ours has another. */
-  record Conflict(SignedHead head, long version, ByteString hash) {}
+  /**
+   * A signed head, and the hash that its history has at a version where ours has another.
+   *
+   * @param entry its entry there, if either hash is a stand-in
+   */
+  record Conflict(SignedHead head, long version, ByteString hash, @Nullable Entry entry) {
+    Conflict(SignedHead head, long version, ByteString hash) {
+      this(head, version, hash, null);
+    }
+
+    boolean isWith(Histories histories, ConversationCopy copy) {
+      if (entry == null) {
+        return !Blanks.agree(histories.hashAt(copy, version), hash);
+      }
+      return !Blanks.agree(histories.after(copy, version - 1).at(version).entry(), entry);
+    }
+  }
 
   Forks(LeaderTerm term, SignerGate signerGate, BackgroundWork background) {
     this.term = term;
@@ -89,8 +107,7 @@ final class Forks {
         return false;
       }
     }
-    if (!Blanks.agree(
-        term.ledger().histories().hashAt(copy, conflict.version()), conflict.hash())) {
+    if (conflict.isWith(term.ledger().histories(), copy)) {
       String reason =
           copy.host() + " signed two different histories, up to version " + conflict.version();
       Stop.Builder stop = Stop.newBuilder().setReason(reason).setFork(conflict.head());

@@ -139,8 +139,15 @@ final class Branch {
     end = BranchEnd.of(segment, hallmarks);
   }
 
+  /** A stand-in says nothing, so the entries decide then. An earlier segment's have done so. */
   private boolean agrees(ConversationCopy copy, Segment segment, long version) {
-    return Blanks.agree(segment.hashAt(version), histories.hashAt(copy, version));
+    ByteString own = histories.hashAt(copy, version);
+    return own.equals(segment.hashAt(version))
+        || (Blanks.agree(own, segment.hashAt(version))
+            && (version == segment.after()
+                || Blanks.agree(
+                    histories.after(copy, version - 1).at(version).entry(),
+                    segment.at(version).entry())));
   }
 
   private static BadHistoryException discontinuous(Segment segment) {

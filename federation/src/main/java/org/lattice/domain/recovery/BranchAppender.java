@@ -64,7 +64,10 @@ final class BranchAppender extends Appender {
     if (branch != null) {
       return segment.end() > branch.reached() ? read(copy, received, branch) : Outcome.KNOWN;
     }
-    boolean agrees = agrees(copy, segment);
+    if (stepsBack(copy, segment)) {
+      return Outcome.KNOWN;
+    }
+    boolean agrees = !hidesConflict(copy, segment) && agrees(copy, segment);
     if (agrees && segment.end() <= proposed(copy)) {
       return Outcome.KNOWN;
     }
