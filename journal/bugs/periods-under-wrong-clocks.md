@@ -21,3 +21,5 @@
 **Cost.** The rows need format 7. While proven time lags, a shard that takes edits logs one row every five minutes. A period may begin up to six hours after a wrong clock was put right. A keystroke pays one more reading of the clocks.
 
 **Still open.** A conversation has one date for all its erased messages, since each blank history covers all spans. So under a hold with `--days` each erasure keeps the earlier ones anew. To mend it a domain must keep each signed plan, and blank by an older one. `timed_hold_never_ends_while_messages_are_erased` shows it.
+
+**Beside it,** each setting of any period put off the next look by a minute, so a program that set one every 30 s stopped all retention. Now only that period waits its minute. A seventh story shows it, and failed before.

@@ -75,6 +75,22 @@ final class WrongClockErasureTest extends ErasureStory {
     assertThat(answer(erasure(ANN).messages(hers, true))).isEqualTo("forbidden");
   }
 
+  @Test
+  void settingPeriodsOftenPutsOffNoOtherAndEachHasItsMinute() {
+    var _ = federation.user(ALICE).create("mistyped", ">", List.of());
+    pass(ofDays(1));
+    var _ = operate(A, records -> records.setPeriod(PAD, 1));
+
+    for (int i = 0; i < 6; i++) {
+      var _ = operate(A, records -> records.setPeriod(A + "/mistyped", 1));
+      federation.runFor(ofSeconds(30));
+    }
+
+    assertThat(erased()).containsExactly(PAD);
+    federation.runFor(ofMinutes(2));
+    assertThat(erased()).hasSize(2);
+  }
+
   private void withClocksOffBy(Duration error, Runnable story) {
     federation.domain(A).nodes().forEach(node -> node.moveClock(error.toMillis()));
     story.run();

@@ -6,6 +6,7 @@ import static org.lattice.domain.schedule.Nanos.SECOND;
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,10 @@ public final class Expiry implements Ledger.Listener {
   private final Worker aside;
   private final BackgroundWork background;
   private final Alarm pass;
+
+  /** When each period was set, until it counts. The wait lets an operator take back a slip. */
+  private final Map<String, Long> freshNanos = new HashMap<>();
+
   private boolean passing;
 
   Expiry(ErasureTerm term, Worker aside) {
@@ -79,16 +84,20 @@ public final class Expiry implements Ledger.Listener {
     return Stored.put(Keys.RETENTION.of(subject), Stored.wrap(Ints.toByteArray(days)));
   }
 
-  /** The wait lets an operator take back a mistyped period. */
   @Override
   public void applied(Command command) {
-    if (ShardErasures.writes(command, Keys.RETENTION)) {
-      pass.after(FIRST_GAP_NANOS);
+    for (Row row : command.getRows().getRowsList()) {
+      if (Keys.RETENTION.has(row.getKey())) {
+        freshNanos.put(Keys.name(row.getKey().toByteArray(), 1), term.loop().nanos());
+        pass.within(FIRST_GAP_NANOS);
+      }
     }
   }
 
   private void begin() {
-    pass.after(passing || ledger.isRecovering() ? FIRST_GAP_NANOS : GAP_NANOS);
+    freshNanos.values().removeIf(set -> term.loop().nanos() - set >= FIRST_GAP_NANOS);
+    pass.after(
+        passing || ledger.isRecovering() || !freshNanos.isEmpty() ? FIRST_GAP_NANOS : GAP_NANOS);
     term.time().wrongClocks().settle();
     Map<String, Integer> periods = periods(ledger.store());
     boolean any = !periods.isEmpty() || !term.erasures().after(Keys.OWN_RETENTION, "", 1).isEmpty();
@@ -149,7 +158,10 @@ public final class Expiry implements Ledger.Listener {
     var last = ledger.histories().after(copy, copy.version() - 1).entries().getLast();
     long changedMillis = Math.max(term.latestAt(last.timeMillis()), last.keyTimeMillis());
     if (isOver(
-            subject -> days(Keys.RETENTION, subject), copy.id(), changedMillis, term.provenMillis())
+            subject -> freshNanos.containsKey(subject) ? null : days(Keys.RETENTION, subject),
+            copy.id(),
+            changedMillis,
+            term.provenMillis())
         || isOverForOwners(copy, changedMillis)) {
       ErasureStep.Close.Builder close = term.decide(copy, Erasures.RETENTION).setIfUnchanged(true);
       if (ledger.documents().canLoad(copy) && ledger.cache().hasRoomFor(copy)) {
