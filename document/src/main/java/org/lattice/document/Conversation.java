@@ -48,6 +48,7 @@ public final class Conversation extends Document implements Roster {
 
   private boolean asSecondRelease;
   private @Nullable Collection<String> namedGroups;
+  private boolean skipsUnknownGroups;
   private @Nullable ByteString content;
   private @Nullable ByteString crowdsContent;
   private @Nullable ByteString authorships;
@@ -214,6 +215,13 @@ public final class Conversation extends Document implements Roster {
    */
   public void limitGroups(@Nullable Collection<String> named) {
     namedGroups = named;
+  }
+
+  /**
+   * For the host: a group that its own domain has stated as unknown gives the next author nothing.
+   */
+  public void skipUnknownGroups(boolean skips) {
+    skipsUnknownGroups = skips;
   }
 
   boolean isShortOfRoom() {
@@ -452,6 +460,7 @@ public final class Conversation extends Document implements Roster {
     Role most = null;
     for (var group : participants.groupsAt(Names.domainOf(person)).entrySet()) {
       if ((most == null || group.getValue().compareTo(most) > 0)
+          && !(skipsUnknownGroups && absent().get(group.getKey()) == Standing.UNKNOWN)
           && (namedGroups == null
               || !Group.isNamed(group.getKey())
               || namedGroups.contains(group.getKey()))) {

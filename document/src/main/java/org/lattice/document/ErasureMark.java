@@ -14,7 +14,9 @@ public final class ErasureMark {
   /** In one mark. */
   public static final int MOST_MESSAGES = 2000;
 
-  private static final String SALT = "erase.";
+  /** Begins a salt's key. A blank salt clears this very attribute, so nobody may set it. */
+  public static final String SALT = "erase.";
+
   static final Op NO_SALT = new Op.SetAttribute(SALT, "");
   private static final Op END = new Op.SetAttribute("erased", "");
 
@@ -24,6 +26,11 @@ public final class ErasureMark {
   public static Delta salt(Conversation conversation, long writer, ByteString random) {
     String key = SALT + HexFormat.of().formatHex(random.toByteArray());
     return delta(conversation, writer, List.of(new Op.SetAttribute(key, "")));
+  }
+
+  /** Comes before the salt where an earlier release has let someone set {@link #SALT}. */
+  public static Delta clearing(Conversation conversation) {
+    return delta(conversation, Limits.MAX_INTEGER - conversation.version(), List.of(NO_SALT));
   }
 
   /** The messages must exist. */

@@ -19,6 +19,9 @@ public final class Excess {
         Op op = delta.ops().get(i);
         if (op instanceof Op.SetAttribute set) {
           checkKey(set);
+          if (set.key().equals(ErasureMark.SALT) && !set.value().isEmpty()) {
+            throw new Refusal(Refusal.FORBIDDEN, "The attribute erase. is reserved for erasures.");
+          }
         } else if (op instanceof Op.Edit edit) {
           for (int j = 0; j < edit.steps().size(); j++) {
             Step step = edit.steps().get(j);

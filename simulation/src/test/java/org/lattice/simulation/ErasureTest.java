@@ -370,6 +370,18 @@ final class ErasureTest extends ErasureStory {
   }
 
   @Test
+  void aStrangersRepeatShowsNothingOfAnErasure() {
+    List<String> strangers = List.of("eve@" + A, "eve@" + B);
+    strangers.forEach(federation::enrol);
+    assertThat(strangers).map(eve -> answer(post(eve, "key", "x"))).containsOnly("not_found");
+
+    var _ = await(erasure(ALICE).erase());
+    awaitErased();
+
+    assertThat(strangers).map(eve -> answer(post(eve, "key", "x"))).containsOnly("not_found");
+  }
+
+  @Test
   void whatHasNotChangedForThePeriodIsErased() {
     var _ = federation.user(ALICE).create("busy", "kept", List.of(BOB));
     var _ = operate(A, records -> records.setPeriod(Expiry.ALL, 2));

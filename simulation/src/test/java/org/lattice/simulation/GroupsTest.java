@@ -22,6 +22,8 @@ import org.lattice.client.SaveState;
 import org.lattice.client.Unsaved;
 import org.lattice.document.Attributes;
 import org.lattice.document.Controls;
+import org.lattice.document.Conversation;
+import org.lattice.document.Delta;
 import org.lattice.document.Group;
 import org.lattice.document.Mentions;
 import org.lattice.document.Op;
@@ -29,6 +31,7 @@ import org.lattice.document.Refusal;
 import org.lattice.document.Role;
 import org.lattice.document.Span;
 import org.lattice.document.Standing;
+import org.lattice.document.WriterId;
 import org.lattice.domain.admin.BlockList;
 import org.lattice.domain.admin.Groups;
 import org.lattice.domain.admin.PublishedGroups;
@@ -40,6 +43,7 @@ import org.lattice.domain.program.Change;
 import org.lattice.domain.program.Inbox;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ClientProto.InboxNews;
+import org.lattice.protocol.proto.ClientProto.ServerMessage;
 
 /** Alice lets groups of her own domain and of Bob's take part. */
 class GroupsTest extends CallStory {
@@ -324,6 +328,80 @@ class GroupsTest extends CallStory {
     staff.set("sre", dan, true);
     var _ = staff.publish("sre", A);
     assertThat(await(post(dan, "key", "hello"))).isEqualTo(posted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {A, B})
+  void aMentionByNameJoinsAMemberOfAnOpenConversation(String domain) {
+    Staff staff = new Staff(federation, domain);
+    String dan = staff.hire("dan");
+    String eve = staff.hire("eve");
+    give(staff.publish(Group.OPEN, A), Role.CONTRIBUTOR);
+    var _ = federation.domain(domain).call(root -> new BlockList(root, eve).add(ANN, 0));
+
+    mention(ANN, dan, 7);
+    mention(ANN, eve, 8);
+    mention(ALICE, Mentions.EVERYONE, 9);
+    federation.runFor(ofSeconds(3));
+
+    assertThat(ids(dan, false)).containsExactly(PAD);
+    assertThat(ids(eve, false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {A, B})
+  void noNewsNamesWhatABlockedPersonHasAddedOnesGroupTo(String domain) {
+    Staff staff = new Staff(federation, domain);
+    String dan = staff.hire("dan");
+    String eve = staff.hire("eve");
+    String group = staff.publish("sre", A);
+    staff.set("sre", dan, true);
+    for (String one : List.of(dan, eve)) {
+      var _ = federation.domain(domain).call(root -> new BlockList(root, one).add(ALICE, 0));
+    }
+    List<InboxNews> dans = watch(dan);
+    List<InboxNews> eves = watch(eve);
+
+    give(group, Role.EDITOR);
+    mention(ALICE, Mentions.EVERYONE, 7);
+    staff.set("sre", eve, true);
+    federation.runFor(ofSeconds(3));
+    save(new Op.RemoveParticipant(group));
+    federation.runFor(ofSeconds(3));
+
+    assertThat(dans).isEmpty();
+    assertThat(eves).isEmpty();
+  }
+
+  @Test
+  void aGroupThatItsDomainHasNotLetInGivesNobodyARole() {
+    give(Group.all(B), Role.EDITOR);
+    assertThat(absent()).containsEntry(Group.all(B), Standing.UNKNOWN);
+    save(new Op.RemoveParticipant(BOB));
+    federation.runFor(ofSeconds(3));
+
+    RawClient device = new RawClient(federation, BOB);
+    var writer = new WriterId(BOB, 1);
+    device.submit(
+        PAD,
+        Delta.of(writer, 1, 0, Conversation.firstHash(PAD), ByteString.EMPTY, say(7, "intruder")));
+    federation.runFor(ofSeconds(5));
+
+    assertThat(device.received(ServerMessage::hasRefused))
+        .extracting(message -> message.getRefused().getCode())
+        .containsExactly(Refusal.NOT_PARTICIPANT);
+  }
+
+  @Test
+  void onlyAnOwnerAddsSomeoneWhoIsBanned() {
+    String dan = new Staff(federation, A).hire("dan");
+    give(Group.all(A), Role.EDITOR);
+    save(Controls.ban(dan, true));
+
+    assertThat(answer(add(ANN, dan))).isEqualTo(Refusal.FORBIDDEN);
+    assertThat(read(dan)).isEqualTo(NOT_FOUND);
+    assertThat(answer(add(ALICE, dan))).isEqualTo("ok");
+    assertThat(read(dan)).isEqualTo("ok");
   }
 
   private void give(String group, Role role) {

@@ -13,7 +13,6 @@ import org.lattice.domain.inbox.Choices;
 import org.lattice.domain.inbox.ReadMarks;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.GroupRows;
-import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.LedgerProto.Command;
@@ -23,9 +22,8 @@ import org.lattice.domain.service.Services;
 /** What one account has read of a conversation, and has chosen for it. */
 public final class Attentions {
   /** In one shard. Each page of an inbox names them all to the index. */
-  private static final int MOST_JOINED = 1000;
-
   private final DomainAccess domain;
+
   private final String address;
   private final String conversation;
 
@@ -80,11 +78,10 @@ public final class Attentions {
     if (joined && !ledger.access().isOpenTo(copy, address)) {
       throw new DeniedException(Refusal.FORBIDDEN, "Only an open conversation can be joined.");
     }
-    if (joined
-        && Stored.names(ledger.store(), Keys.OPEN_JOINED.of(address)).size() >= MOST_JOINED) {
+    if (joined && !GroupRows.mayJoinMore(ledger.store(), address)) {
       throw new DeniedException(
           Refusal.TOO_LARGE,
-          "You have joined " + MOST_JOINED + " open conversations. Leave one first.");
+          "You have joined " + GroupRows.MOST_JOINED + " open conversations. Leave one first.");
     }
     return Stored.write(GroupRows.joining(address, conversation, joined));
   }

@@ -30,6 +30,7 @@ import org.lattice.document.Conversation;
 import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
+import org.lattice.document.ErasureMark;
 import org.lattice.document.FrozenConversation;
 import org.lattice.document.Group;
 import org.lattice.document.HistoryChoice;
@@ -474,6 +475,7 @@ public final class Successor {
     Document document = origin.document();
     Map<String, String> attributes = new TreeMap<>(document.attributes());
     attributes.remove(PrivateReplies.PARENT);
+    attributes.remove(ErasureMark.SALT);
     // It begins at the first level, and a wish that someone left there could have it refused.
     attributes.remove(LevelWish.KEY);
     if (document.level() > Levels.FIRST) {

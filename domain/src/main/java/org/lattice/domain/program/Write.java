@@ -417,6 +417,10 @@ public final class Write {
   private CompletableFuture<Outcome> applyTo(
       Services services, Conversation document, Change change, @Nullable ReplyCheck passed) {
     String conversation = document.id();
+    if (services.ledger().conversation(conversation).isErased()) {
+      throw DeniedException.notFound(
+          conversation); // Its refusals stay, and would show that it was.
+    }
     Outcome handedBack =
         isLeaving(change) ? DismissalOutcome.handedBack(services.ledger(), document, writer) : null;
     if (handedBack != null) {

@@ -207,6 +207,13 @@ final class MessageRequests {
       boolean repeated,
       Consumer<@Nullable Refusal> applied) {
     String id = document.id();
+    boolean hasSaltKey = document.attributes().containsKey(ErasureMark.SALT);
+    if (hasSaltKey && ledger.format() < FIRST_FORMAT) {
+      String remedy = "First clear its attribute erase., or have its host finish the upgrade.";
+      var outdated = Refusal.newBuilder().setCode(org.lattice.document.Refusal.OUTDATED);
+      applied.accept(outdated.setReason(remedy).build());
+      return;
+    }
     byte[] random = new byte[SALT_BYTES];
     term.loop().random().nextBytes(random);
     long writer = term.loop().random().nextLong(1, Limits.MAX_INTEGER);
@@ -214,6 +221,7 @@ final class MessageRequests {
     Order.Builder order =
         Order.newBuilder()
             .setDelta(salt.bytes())
+            .setClearsSaltKey(hasSaltKey)
             .setRepeated(repeated)
             .addAllErases(ErasureMark.fitting(document, messages));
     term.time().stamp(order, document.keyTimeMillis());

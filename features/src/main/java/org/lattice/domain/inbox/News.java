@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Controls;
 import org.lattice.document.Group;
@@ -481,14 +482,13 @@ public final class News implements Ledger.Listener {
                 ? GroupRows.audience(ledger.store(), group, change.conversation())
                 : List.copyOf(watched.keySet()).iterator();
       }
-      ConversationCopy copy =
-          Group.is(change.conversation()) ? null : ledger.conversation(change.conversation());
+      Predicate<String> hears =
+          Group.is(change.conversation())
+              ? _ -> true
+              : access.hearsThrough(ledger.conversation(change.conversation()), group);
       for (int i = 0; i < PER_STEP && members.hasNext(); i++) {
         String address = members.next();
-        if (lacks(address, index)
-            && (copy == null
-                || (ledger.groups().isMember(group, address)
-                    && !ledger.groups().isBanned(copy, address)))) {
+        if (lacks(address, index) && hears.test(address)) {
           mark(address, change);
         }
       }
@@ -551,7 +551,7 @@ public final class News implements Ledger.Listener {
               .filter(
                   conversation ->
                       Group.is(rows.whose())
-                          ? GroupRows.isLetIn(ledger.store(), conversation, rows.whose())
+                          ? access.mayKnowThrough(conversation, rows.whose(), address)
                           : mayKnowOf(address, conversation))
               .map(conversation -> new Notice(conversation, Notice.ANYTHING))
               .toList());

@@ -2,6 +2,7 @@ package org.lattice.domain.ledger;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Controls;
@@ -68,6 +69,22 @@ public final class Access {
   /** Whether the account can find it by browsing, and join it. */
   public boolean isOpenTo(ConversationCopy copy, String address) {
     return groups.of(copy, address).stream().anyMatch(Group::isOpen);
+  }
+
+  /**
+   * Tests whether an account may be told of a change that concerns one of the conversation's
+   * groups, be that the group's removal.
+   */
+  public Predicate<String> hearsThrough(ConversationCopy copy, String group) {
+    Predicate<String> blocks = GroupRows.blockers(store, copy.id(), group);
+    return address ->
+        groups.isMember(group, address) && !groups.isBanned(copy, address) && !blocks.test(address);
+  }
+
+  /** Whether one who is or was in the group may be told a conversation's id. It loads no copy. */
+  public boolean mayKnowThrough(String conversation, String group, String address) {
+    return GroupRows.isLetIn(store, conversation, group)
+        && !GroupRows.blockers(store, conversation, group).test(address);
   }
 
   /** The first of a private reply's people who does not take part in its parent. */

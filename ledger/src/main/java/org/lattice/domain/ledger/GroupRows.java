@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Group;
 import org.lattice.document.Names;
@@ -24,6 +25,9 @@ import org.lattice.platform.Store;
  */
 public final class GroupRows {
   public static final int FIRST_FORMAT = 6;
+
+  /** Open conversations, by one account in one shard. */
+  public static final int MOST_JOINED = 1000;
 
   private static final int ROWS_PER_READ = 256;
 
@@ -117,6 +121,17 @@ public final class GroupRows {
   public static boolean isLetIn(Store store, String conversation, String group) {
     byte[] row = store.get(Keys.GROUP_INVITATION.of(conversation, group));
     return row != null && !Stored.parse(GroupInvitation.parser(), row).getLapsed();
+  }
+
+  /** Tests whether an account blocks whoever last added the group, which hides the conversation. */
+  static Predicate<String> blockers(Store store, String conversation, String group) {
+    byte[] row = store.get(Keys.GROUP_INVITATION.of(conversation, group));
+    String inviter = row == null ? null : Stored.parse(GroupInvitation.parser(), row).getInviter();
+    return address -> inviter != null && Blocks.bars(store, address, inviter, Long.MAX_VALUE);
+  }
+
+  public static boolean mayJoinMore(Store store, String address) {
+    return Stored.names(store, Keys.OPEN_JOINED.of(address)).size() < MOST_JOINED;
   }
 
   public static boolean hasJoined(Store store, String address, String conversation) {

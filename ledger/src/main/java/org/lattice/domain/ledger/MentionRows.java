@@ -76,6 +76,9 @@ public final class MentionRows {
           rows.put(
               Keys.PUSH_DUE.of(effects.index, copy.id(), whom, version.number()),
               due.toByteArray());
+          if (mayBeMember(copy, whom)) {
+            OpenMentions.note(effects, whom, author);
+          }
         }
       }
     }

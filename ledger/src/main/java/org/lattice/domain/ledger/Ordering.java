@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.lattice.document.Blanks;
+import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
 import org.lattice.document.Delta;
 import org.lattice.document.Entry;
@@ -33,6 +34,9 @@ import org.lattice.trust.proto.TrustProto.Proof;
  * One log entry's deltas for one hosted conversation: each gets the next version, or is refused.
  */
 final class Ordering {
+  /** From this one on, an unknown group gives no role, and no editor adds someone who is banned. */
+  private static final int FORMAT_OF_STRICT_GROUPS = 7;
+
   /** After a stand-in, no hash can confirm a guess. */
   private static final ByteString PLAIN_SALT = ByteString.copyFrom(new byte[1]);
 
@@ -79,6 +83,7 @@ final class Ordering {
     LevelWish wish = Raising.newWishIn(effects, document, delta);
     document.rebaseAsSecondRelease(effects.format == 2);
     document.limitGroups(order.getGroupsList());
+    document.skipUnknownGroups(effects.format >= FORMAT_OF_STRICT_GROUPS);
     Entry entry;
     try {
       checkBase(document, delta);
@@ -87,6 +92,7 @@ final class Ordering {
       } else {
         if (!order.getRepeated()) {
           checkAccounts(document, delta);
+          checkBans(document, delta);
         }
         if (effects.format >= 3) {
           checkDomains(document, delta);
@@ -111,6 +117,7 @@ final class Ordering {
       return;
     } finally {
       document.limitGroups(null);
+      document.skipUnknownGroups(false);
     }
     effects.noteRecency(order.getRecency());
     add(document, entry, order.hasProof() ? order.getProof() : null, domainsBefore);
@@ -129,12 +136,16 @@ final class Ordering {
       if (messages.stream().anyMatch(id -> document.message(id) == null)) {
         throw new Refusal(Refusal.NO_MESSAGE, "There is no such message.");
       }
-      var _ = ErasureMark.after(document, messages, document.version() + 2);
+      int before = order.getClearsSaltKey() ? 3 : 2;
+      var _ = ErasureMark.after(document, messages, document.version() + before);
       if (document.level() < Levels.SECOND) {
         if (!order.getRepeated()) {
           Raising.check(ledger, document, salt, new LevelWish(Levels.SECOND, false));
         }
         raise(document, order);
+      }
+      if (order.getClearsSaltKey()) {
+        addOwn(document, ErasureMark.clearing(document), order);
       }
       addOwn(document, salt, order);
       addOwn(document, ErasureMark.mark(document, ErasureMark.fitting(document, messages)), order);
@@ -252,6 +263,20 @@ final class Ordering {
             && !ledger.invitations().existedBefore(set.address(), effects.index)) {
           throw new Refusal(Refusal.UNKNOWN_ACCOUNT, "There is no account " + set.address() + ".");
         }
+      }
+    }
+  }
+
+  private void checkBans(Conversation document, Delta delta) throws Refusal {
+    for (int i = 0; i < delta.ops().size(); i++) {
+      if (delta.ops().get(i) instanceof Op.SetParticipant set
+          && effects.format >= FORMAT_OF_STRICT_GROUPS
+          && Controls.isBanned(document, set.address())
+          && document.role(set.address()) == null
+          && document.role(delta.writer().author()) == Role.EDITOR
+          && !triesToTakeOver(document, delta)) {
+        throw new Refusal(
+            Refusal.FORBIDDEN, set.address() + " is banned, so only an owner can add them.");
       }
     }
   }

@@ -12,6 +12,7 @@ import org.lattice.document.Delta;
 import org.lattice.document.Group;
 import org.lattice.document.Names;
 import org.lattice.document.Op;
+import org.lattice.document.Role;
 import org.lattice.document.WriterId;
 
 /**
@@ -45,6 +46,17 @@ final class GroupRights {
 
   static boolean isBanned(Conversation document, String person) {
     return document.attributes().containsKey("!ban." + person);
+  }
+
+  /** Whether its author is no owner, and adds someone who is banned. */
+  static boolean addsBanned(Delta delta, Conversation document) {
+    return document.role(delta.writer().author()) != Role.OWNER
+        && delta.ops().stream()
+            .anyMatch(
+                op ->
+                    op instanceof Op.SetParticipant set
+                        && document.role(set.address()) == null
+                        && isBanned(document, set.address()));
   }
 
   void submitted(Delta delta) {

@@ -597,7 +597,8 @@ public final class History {
                       && !Group.is(set.address())
                       && !hasAccount.test(set.address()));
     }
-    if (code.equals(Refusal.FORBIDDEN) && groups.intrudes(delta, document)) {
+    if (code.equals(Refusal.FORBIDDEN)
+        && (groups.intrudes(delta, document) || GroupRights.addsBanned(delta, document))) {
       return true;
     }
     if (code.equals(Refusal.REMOVED)) {
@@ -627,13 +628,17 @@ public final class History {
       return delta.creates() && document.version() > 0;
     }
     for (List<String> named : groups.namings(delta, head())) {
-      try {
-        Conversation trial = Conversation.load(document.save());
-        trial.limitGroups(named);
-        var _ = trial.order(delta, document.keyTimeMillis());
-      } catch (Refusal refusal) {
-        if (refusal.code().equals(code)) {
-          return true;
+      // A host that has not finished its upgrade still counts unknown groups.
+      for (boolean skips : List.of(true, false)) {
+        try {
+          Conversation trial = Conversation.load(document.save());
+          trial.limitGroups(named);
+          trial.skipUnknownGroups(skips);
+          var _ = trial.order(delta, document.keyTimeMillis());
+        } catch (Refusal refusal) {
+          if (refusal.code().equals(code)) {
+            return true;
+          }
         }
       }
     }
