@@ -112,6 +112,7 @@ class SplitRolesTest {
 
     assertOnlyBenIsAdmitted();
     assertThat(doubts()).filteredOn(doubt -> doubt.subject().startsWith(ANN)).hasSameSizeAs(pads);
+    assertThat(doubts()).allMatch(doubt -> doubt.subject().matches("(ann@a.test|versions) in .*"));
     domain.call(root -> root.accounts().dismissDoubts());
     assertThat(doubts()).isEmpty();
   }

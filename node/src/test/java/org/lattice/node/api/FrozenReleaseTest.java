@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @ParameterizedClass
-@CsvSource({"0.3.0, 1", "0.4.0, 4", "0.5.0, 4"})
+@CsvSource({"0.3.0, 1", "0.4.0, 4", "0.5.0, 4", "0.6.0, 4"})
 class FrozenReleaseTest {
   private final String release;
   private final int shards;

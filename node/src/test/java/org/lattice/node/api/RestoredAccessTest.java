@@ -237,9 +237,10 @@ class RestoredAccessTest {
     assertThat(dave.call("GET " + PAD).status()).isEqualTo(401);
   }
 
-  @Test
-  void whatWasLostBeforeTheBackupIsNotRepeated() throws Exception {
-    leaveOut(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasLostBeforeTheBackupIsNotRepeated(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     Program erin = Program.signUp(domain, "erin");
     byte[] first = backup();
     restore(first);
@@ -348,9 +349,10 @@ class RestoredAccessTest {
     }
   }
 
-  @Test
-  void whatWasRefusedStaysUndone() throws Exception {
-    leaveOut(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatWasRefusedStaysUndone(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     byte[] backup = backup();
     remove(alice, dave).ok();
     String typo = "PUT " + PAD + "/participants/nobody@a.test";
@@ -361,7 +363,9 @@ class RestoredAccessTest {
 
     restore(backup);
 
-    assertThat(roles()).containsExactly("alice@a.test owner", "ann@a.test editor");
+    assertThat(roles())
+        .containsExactly(
+            "alice@a.test owner", "ann@a.test " + (withoutHistory ? "editor" : "owner"));
   }
 
   @Test
@@ -459,9 +463,10 @@ class RestoredAccessTest {
     assertThat(ann.call("GET " + PAD).status()).isEqualTo(404);
   }
 
-  @Test
-  void anInvitationThatIsSentAgainDoesNotUndoItsRemoval() throws Exception {
-    leaveOut(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anInvitationThatIsSentAgainDoesNotUndoItsRemoval(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     Program erin = Program.signUp(domain, "erin");
     byte[] backup = backup();
     String invite = "PUT " + PAD + "/participants/" + erin.address();
@@ -473,13 +478,16 @@ class RestoredAccessTest {
     remove(alice, erin).ok();
     restore(backup);
 
-    assertThat(dave.write("once", invite, "{'role':'editor'}").status()).isBetween(400, 499);
+    // With the history, the repeat gets its first answer.
+    int status = dave.write("once", invite, "{'role':'editor'}").status();
+    assertThat(status / 100).isEqualTo(withoutHistory ? 4 : 2);
     assertThat(erin.call("GET " + PAD).status()).isEqualTo(404);
   }
 
-  @Test
-  void anOwnerWhoseInvitationWasGivenUpIsNotNamedLater() throws Exception {
-    leaveOut(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerWhoseInvitationWasGivenUpIsNotNamedLater(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     Program erin = Program.signUp(domain, "erin");
     give(alice, ann, "owner");
     byte[] backup = backup();
@@ -490,7 +498,11 @@ class RestoredAccessTest {
 
     restore(backup);
 
-    assertThat(roles()).containsExactly("ann@a.test owner");
+    assertThat(roles())
+        .isEqualTo(
+            withoutHistory
+                ? List.of("ann@a.test owner")
+                : List.of("ann@a.test owner", "erin@a.test owner"));
   }
 
   @Test
@@ -507,9 +519,10 @@ class RestoredAccessTest {
     ann.call("GET " + PAD).ok();
   }
 
-  @Test
-  void aRemovalThatIsOlderThanTheBackupIsNotRepeated() throws Exception {
-    leaveOut(true);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRemovalThatIsOlderThanTheBackupIsNotRepeated(boolean withoutHistory) throws Exception {
+    leaveOut(withoutHistory);
     byte[] first = backup();
     for (int i = 0; i < 5; i++) {
       alice.call("POST " + PAD + "/messages", "{'text':'so this branch is the longer'}").ok();

@@ -91,7 +91,7 @@ class UpgradeTest {
 
   /**
    * The backup is from the first outage. The edit that it holds was saved afterwards, and only
-   * b.test has that of bob's. What a.test alone knew of the second outage is lost with its data.
+   * b.test has that of bob's. What a.test alone saved in the second comes from its old data.
    */
   @Test
   void anEarlierBackupRecoversLaterHistoryAndRepeatsNoHeldEdit() throws Exception {
