@@ -11,6 +11,7 @@
 | An erased file's digest was in RocksDB's manifest. | That has each past table's first and last key. | Every change begins a new manifest, and one flush follows the compaction. |
 | A stalled scrub was followed by a rest of up to a day. | The rest went by the clock alone. | A scrub counts for no more than 2 s and its store at 10 MiB/s. |
 | After one failed step, a node said that it was at work until it restarted. | Nothing cleared the flag. | It names the conversation, goes on with the others, and tries again. |
+| Seed 70002596 had the text at one node for good. Its disk was from the middle of a scrub, and returned afterwards. | It had all of the log that was deleted, so it was not rebuilt, and took the domain's word that the scrub was done. | A store notes its own scrubs, and keeps the jobs of any that it has missed (`OwnScrubs`). |
 | A chain of backups brought an erased conversation's blocks back for good. | A stub does not show the drop, and a scrub skipped what an earlier one had purged. | `Stubs` reads the erasure's row, and every scrub looks for such blocks. |
 
 **Options that lost.** Rolling the manifest only at a scrub needs an option that RocksDB's Java binding cannot change while a store is open. A metric of the list alone would alert in a domain that erases all day, so the rest has a metric of its own.

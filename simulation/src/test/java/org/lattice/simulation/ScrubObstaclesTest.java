@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -9,6 +10,7 @@ import static org.lattice.protocol.proto.ErasureProto.ErasureState.ERASING;
 import static org.lattice.protocol.proto.ErasureProto.ErasureState.KEPT;
 import static org.lattice.protocol.proto.ErasureProto.ErasureState.PENDING;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +19,7 @@ import org.lattice.document.Op;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.platform.Store;
+import org.lattice.platform.simulated.SimulatedStorage;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** A domain lists no obstacle only if no erased text is on its disks, or a hold keeps that. */
@@ -126,6 +129,30 @@ final class ScrubObstaclesTest extends ErasureStory {
     store.write(new Store.Batch().put(key, job));
 
     awaitErased();
+  }
+
+  /** The disk has all of the log that its siblings have deleted, so it is not rebuilt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskFromTheMiddleOfAScrubIsScrubbedWhenItReturns(boolean messages) {
+    ofMessages = messages;
+    SimulatedNode node = nodeOf(ALICE);
+    erase();
+    List<SimulatedStorage> disks = new ArrayList<>();
+    while (listed().get(A) != ERASED) {
+      if (traces(A).contains(node + " shard 0: BLOCK")) {
+        disks.add(node.storage().copy());
+      }
+      federation.runFor(ofMillis(50));
+    }
+    federation.runFor(ofSeconds(10));
+
+    for (SimulatedStorage old : disks.reversed().stream().limit(6).toList()) {
+      node.kill();
+      node.restart(old.withMemoryOf(node.storage()));
+      federation.runFor(ofSeconds(20));
+      assertThat(traces(A)).isEmpty();
+    }
   }
 
   private List<String> obstacles(String domain) {

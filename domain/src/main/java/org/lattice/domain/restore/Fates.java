@@ -147,6 +147,7 @@ final class Fates {
         Keys.FILE_ENDED,
         Keys.FILE_NAMING);
     declare(Fate.DERIVED, Keys.ERASURE_DUE, Keys.BLANKING_JOB, Keys.UNHELD_ERASURES, Keys.VEIL);
+    declare(Fate.DERIVED, Keys.OWED_JOB, Keys.OWN_SCRUB);
     declare(Fate.DERIVED, Keys.IDENTITY, Keys.EXPIRY, Keys.NAME_WORD, Keys.CREATED);
 
     declare(

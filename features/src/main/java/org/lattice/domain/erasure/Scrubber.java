@@ -8,9 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.lattice.domain.ledger.BlankingSwap;
 import org.lattice.domain.ledger.Keys;
 import org.lattice.domain.ledger.Ledger;
+import org.lattice.domain.ledger.OwnScrubs;
 import org.lattice.domain.ledger.Purge;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.RecordsProto.ScrubNumber;
@@ -25,8 +27,8 @@ import org.lattice.platform.StoreFiles;
 
 /**
  * Takes what has been dropped off one copy's disk, whenever the root begins a scrub: its rows, the
- * store's files that had them, the index's, and the log's. It remembers nothing across a restart or
- * a rebuild, and does an unfinished scrub again.
+ * store's files that had them, the index's, and the log's. After a restart or a rebuild, it does
+ * again whatever its store does not show as done.
  */
 final class Scrubber {
   private static final long LOOK_NANOS = SECOND;
@@ -95,7 +97,7 @@ final class Scrubber {
   private void look() {
     ScrubRow scrubs = ledger.erasures().scrubs();
     // A root that has gone back gives out numbers again.
-    done = Math.max(scrubs.getFinished(), done > scrubs.getBegun() ? 0 : done);
+    done = Math.max(OwnScrubs.had(ledger), done > scrubs.getBegun() ? 0 : done);
     cleaned = Math.max(done, cleaned > scrubs.getBegun() ? 0 : cleaned);
     if (finishing <= done || finishing > cleaned) {
       finishing = cleaned;
@@ -136,7 +138,7 @@ final class Scrubber {
           cleaningNanos = Math.min(loop.nanos() - startNanos, mostNanos);
           wake();
         };
-    Purge purge = new Purge(ledger.store(), scrubs.getFinished());
+    Purge purge = new Purge(ledger.store(), OwnScrubs.had(ledger));
     aside(
         () -> bytes.set(files().room().storeBytes()),
         () -> blankAfter("", () -> purge(purge, () -> parts.scrubIndex().accept(ended))),
@@ -158,7 +160,11 @@ final class Scrubber {
    * scrub from ending, but not the others' text from going.
    */
   private void blankAfter(String conversation, Runnable then) {
-    List<String> next = ledger.erasures().after(Keys.BLANKING_JOB, conversation, 1);
+    List<String> next =
+        Stream.of(Keys.BLANKING_JOB, Keys.OWED_JOB)
+            .flatMap(table -> ledger.erasures().after(table, conversation, 1).stream())
+            .sorted()
+            .toList();
     if (next.isEmpty()) {
       then.run();
       return;
@@ -268,7 +274,10 @@ final class Scrubber {
         () -> found.set(oldFiles()),
         () -> {
           obstacle = found.get();
-          done = obstacle.isEmpty() ? number : done;
+          if (obstacle.isEmpty()) {
+            done = number;
+            OwnScrubs.note(ledger, done);
+          }
         },
         () -> obstacle = "it cannot list its files");
   }

@@ -53,7 +53,7 @@ public final class BlankingSwap {
   }
 
   private static @Nullable BlankingJob jobOf(Ledger ledger, String id) {
-    byte[] row = ledger.holds(id) ? ledger.store().get(Keys.BLANKING_JOB.of(id)) : null;
+    byte[] row = ledger.holds(id) ? OwnScrubs.job(ledger.store(), id) : null;
     return row == null ? null : Stored.parse(BlankingJob.parser(), row);
   }
 

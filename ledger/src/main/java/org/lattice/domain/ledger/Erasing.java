@@ -38,7 +38,7 @@ final class Erasing {
           Keys.OWN_RETENTION);
 
   private static final List<Keys> ENDED_BY_DROPPING =
-      List.of(Keys.FILE, Keys.FILE_DUE, Keys.BLANKING_JOB);
+      List.of(Keys.FILE, Keys.FILE_DUE, Keys.BLANKING_JOB, Keys.OWED_JOB);
 
   private final Effects effects;
   private final Ledger ledger;

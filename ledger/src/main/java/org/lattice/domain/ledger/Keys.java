@@ -164,6 +164,10 @@ public enum Keys {
   BLANKING_PLAN(0x9d, Owner.CONVERSATION),
   /** Such a conversation, until a scrub has made it blank: BlankingJob. */
   BLANKING_JOB(0x9e, Owner.CONVERSATION),
+  /** The same after that scrub, at a node whose store has not had it. */
+  OWED_JOB(0xce, Owner.CONVERSATION),
+  /** No parts: the last scrub that this node's store has had. */
+  OWN_SCRUB(0xcf, Owner.EACH),
   /**
    * Conversation in which a restore found later erasures of messages in old data: BlankingNotice.
    */

@@ -81,7 +81,8 @@ final class MessageErasing {
       copy.erasureMark = 0;
       copy.hidesErased = false;
       Store.Batch rows = new Store.Batch();
-      Stream.of(Keys.BLANKING, Keys.BLANKING_PLAN, Keys.BLANKING_JOB, Keys.ERASURE_DUE)
+      Stream.of(
+              Keys.BLANKING, Keys.BLANKING_PLAN, Keys.BLANKING_JOB, Keys.OWED_JOB, Keys.ERASURE_DUE)
           .forEach(table -> rows.delete(table.of(copy.id())));
       store.write(rows);
     }
@@ -188,8 +189,8 @@ final class MessageErasing {
   /** That changes the copy too, so a backup of changes has its blank history. */
   private void scrubbed(long finished, BlankingRow.Builder row, Store.Batch rows) {
     if (row.getScrub() != 0 && row.getScrub() <= finished) {
+      OwnScrubs.endJob(ledger, copy.id(), row.getScrub(), rows);
       row.clearScrub();
-      rows.delete(Keys.BLANKING_JOB.of(copy.id()));
       if (row.getStage() == BlankingRow.Stage.DROPPED) {
         row.setStage(BlankingRow.Stage.SCRUBBED);
       }

@@ -54,6 +54,7 @@ public final class Purge {
     this.scrubbed = finishedScrub;
     ranges.add(whole(Keys.ERASURE.of()));
     ranges.add(whole(Keys.BLANKING_JOB.of()));
+    ranges.add(whole(Keys.OWED_JOB.of()));
     tables(Owner.CONVERSATION_AFTER_NAME).forEach(table -> ranges.add(whole(table.of())));
   }
 
@@ -106,8 +107,8 @@ public final class Purge {
 
   private void visit(byte[] key, Store.Batch deletions) {
     String first = Keys.name(key, 1);
-    if (key[0] == Keys.BLANKING_JOB.of()[0]) {
-      addJob(first, store.get(key));
+    if (key[0] == Keys.BLANKING_JOB.of()[0] || key[0] == Keys.OWED_JOB.of()[0]) {
+      addJob(first, OwnScrubs.job(store, first));
     } else if (key[0] == Keys.ERASURE.of()[0]) {
       ErasureRow row = Stored.parse(ErasureRow.parser(), requireNonNull(store.get(key)));
       if (row.getScrub() > scrubbed) {

@@ -64,6 +64,7 @@ class HeldRowsTest {
           Keys.RETENTION,
           Keys.SCRUB,
           Keys.SCRUB_WANTED,
+          Keys.OWN_SCRUB,
           Keys.PEER,
           Keys.LEVEL,
           Keys.WITHDRAWING,
