@@ -14,6 +14,6 @@
 
 **What stays.** A page that already shows a stopped copy keeps showing it until it is opened again, if only messages were erased.
 
-**Test.** `HidingErasedTest`, and the testers' cases.
+**Test.** `HidingErasedTest`, and the testers' cases. Only `erased_message_is_read_after_the_answer` shows the last row, since it takes lost frames.
 
 **Cost.** A step of format 7, and one more look-up in the store for a read of a followed conversation. Users of a stopped copy lose all of it, and not only the erased messages, until it runs again.

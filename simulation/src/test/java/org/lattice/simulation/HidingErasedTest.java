@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.lattice.document.Conversation;
 import org.lattice.domain.admin.Records;
 import org.lattice.protocol.proto.ClientProto.Closed;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
@@ -42,19 +41,6 @@ final class HidingErasedTest extends ErasureStory {
     federation.runFor(ofMinutes(5));
     awaitErased();
     assertThat(operate(C, Records::scrubs).obstacles()).isEmpty();
-  }
-
-  @Test
-  void aFollowerAnswersAnErasureOfMessagesOnlyOnceItHasTheMark() {
-    lagBehind();
-    MessageChoice bobs = MessageChoice.newBuilder().setAuthor(BOB).build();
-
-    for (int i = 0; i < 100 && !answer(erasure(CAROL).messages(bobs, true)).equals("ok"); i++) {
-      federation.runFor(ofSeconds(5));
-    }
-
-    assertThat(await(reads(CAROL).document(PAD, Conversation::content)).toStringUtf8())
-        .doesNotContain(SECRET);
   }
 
   @ParameterizedTest
