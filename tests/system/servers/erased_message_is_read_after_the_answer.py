@@ -30,7 +30,7 @@ def story(r: rig.Rig) -> str | None:
                 done = beta.save("bob", "POST", f"{path}/erasure/messages",
                                  {"confirm": conversation, "messages": [pasted["message"]]})
             read = beta.save("bob", "GET", path)
-            if secret in rig.texts_in((200, read)):
+            if repr(secret) in str(rig.texts_in((200, read))):
                 wrong.append(f"in try {tries}, it was erased at version {done['version']}, "
                              f"and the next read has it, at version {read['version']}")
 
