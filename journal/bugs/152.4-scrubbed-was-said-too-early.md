@@ -14,6 +14,8 @@
 | Seed 70002596 had the text at one node for good. Its disk was from the middle of a scrub, and returned afterwards. | It had all of the log that was deleted, so it was not rebuilt, and took the domain's word that the scrub was done. | A store notes its own scrubs, and keeps the jobs of any that it has missed (`OwnScrubs`). |
 | A chain of backups brought an erased conversation's blocks back for good. | A stub does not show the drop, and a scrub skipped what an earlier one had purged. | `Stubs` reads the erasure's row, and every scrub looks for such blocks. |
 
+**A fault of the fix.** `message_erasure`, which kills a node in its scrub, then once stayed at `erasing`, and ended after a restart. The likely cause is a table that a cancelled compaction had begun: RocksDB looks for those only every six hours, and the scrub now rightly waited for it. Each compaction now ends with that look. That run's files were not examined in time to confirm it.
+
 **Options that lost.** Rolling the manifest only at a scrub needs an option that RocksDB's Java binding cannot change while a store is open. A metric of the list alone would alert in a domain that erases all day, so the rest has a metric of its own.
 
 **Tests.** `ScrubObstaclesTest`, `ScrubPaceTest`, `ErasureTest`, `ManualCompactionTest`, and the testers' cases. `erasure_that_a_host_forges` now requires exit 3 of a member that still has the text.

@@ -130,6 +130,9 @@ final class RocksStore implements DurableStore {
                     // The manifest has each table's first and last key until the next change.
                     write(new Batch().delete(NO_KEY));
                     flush();
+                    // That has it look for the tables of cancelled compactions too.
+                    db.rocks.disableFileDeletions();
+                    db.rocks.enableFileDeletions();
                     files.compacted();
                     write(afterwards);
                   }

@@ -100,6 +100,28 @@ class ManualCompactionTest {
     }
   }
 
+  /** A compaction that is cancelled leaves one, which RocksDB looks for only every six hours. */
+  @Test
+  @Timeout(60)
+  void aTableThatWasNeverFinishedGoesToo(@TempDir Path dir) throws Exception {
+    RocksStore store = new RocksStore(dir);
+    store.open();
+    try {
+      fill(store);
+      Path orphan = Files.write(dir.resolve("000001.sst"), new byte[100]);
+
+      store.compact(new Store.Batch().put(DONE, DONE));
+      awaitDone(store);
+
+      while (store.files().keepsReplacedFiles()) {
+        Thread.sleep(5);
+      }
+      assertThat(orphan).doesNotExist();
+    } finally {
+      store.close();
+    }
+  }
+
   private static void fill(RocksStore store) {
     Random random = new Random(1);
     for (int row = 0; row < 4000; row++) {
