@@ -27,7 +27,7 @@ await run(async (federation) => {
     await page.getByLabel("Role", { exact: true }).selectOption("owner");
     await page.getByRole("button", { name: "Add", exact: true }).click();
     await role.selectOption("reader");
-    await says(isHostAway && control ? "Held by your server" : "On this device");
+    await says(isHostAway ? "Held by your server" : "On this device");
     if ((await role.inputValue()) !== "reader") throw new Error("the dialog does not show the last choice");
     if (isHostAway) federation.relay("SIGCONT");
     else await federation.start("beta.test");

@@ -1,7 +1,6 @@
 // With no fault, a program creates a conversation, calls `invite`, and posts a mention of its guest. The invitation waits in the client for the
 // creation's answer and the post does not, so the guest has no mention. So it is after a reconnection, if something was typed before the invitation.
 // With --control it waits until the invitation is saved.
-// Tags: known issue
 import { append, control, run, sleep, until } from "../harness/rig.mjs";
 
 await run(async (federation) => {

@@ -1,6 +1,5 @@
 // A program writes while its device is offline, invites Cat, and then mentions her. No server fails. Back online, the mention is
 // saved before the invitation, and calls nobody. With --control it is online.
-// Tags: known issue
 import { append, control, run, sleep, until } from "../harness/rig.mjs";
 
 await run(async (federation) => {

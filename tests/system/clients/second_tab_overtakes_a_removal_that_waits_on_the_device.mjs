@@ -1,6 +1,5 @@
 // While the host is away, Bob makes Cat a reader and then removes her. The removal waits in its tab for the first change's answer. He types a
 // secret in a second tab, which sends it at once, so Cat is sent it. With --control he types it in the same tab.
-// Tags: known issue
 import { withPage } from "../harness/browser.mjs";
 import { control, run, sleep, until } from "../harness/rig.mjs";
 import { inPeople, openTab, says, type } from "../harness/tabs.mjs";

@@ -1,4 +1,4 @@
-// The host is out of reach. Bob makes Carol an editor, and then removes her. The second change waits on his device. He continues the
+// The host is out of reach. Bob makes Carol an editor, and then removes her. His tab's socket loses that, so it waits on his device. He continues the
 // conversation in another tab, and Carol is an editor there. With --control he does so in the same tab. --reload reloads that tab first.
 import { chromium, using } from "../harness/pages.mjs";
 import { control, run, sleep, until } from "../harness/rig.mjs";
@@ -12,6 +12,12 @@ await run(async (federation) => {
   for (const { address } of [bob, carol]) await alice.api("PUT", `conversations/${id}/participants/${address}?wait=30`, { role: "owner" });
   return using(chromium(bob), async (page) => {
     let { raw } = page;
+    let loses = false;
+    await raw.routeWebSocket(/./, (socket) => {
+      const server = socket.connectToServer();
+      socket.onMessage((frame) => (loses && frame.includes(carol.address)) || server.send(frame));
+    });
+    await raw.reload();
     await page.enter(id);
     await raw.getByRole("button", { name: /^People:/ }).click();
     const field = raw.getByLabel(`Role of ${carol.address}`);
@@ -19,10 +25,12 @@ await run(async (federation) => {
     federation.relay("SIGSTOP");
     await field.selectOption("editor");
     await until("it to be held", async () => (await page.status()) === "Held by your server");
+    loses = true;
     if (demotes) await field.selectOption("reader");
     else await raw.getByRole("button", { name: `Remove ${carol.address}` }).click();
     await until("it to be stored", async () => (await page.status()) === "On this device", 10_000);
     await page.keys("Escape");
+    loses = !reloads;
     if (reloads) await raw.reload();
     else if (!control) await (raw = await raw.context().newPage()).goto(`/#/${id}`);
     await sleep(4000);

@@ -2,8 +2,6 @@
 
 In one turn a program creates a conversation, invites Cat and mentions her. Later, in one turn, it
 types, invites Dan and mentions him. The control mentions each two seconds after the invitation.
-
-Tags: known issue
 """
 
 import os

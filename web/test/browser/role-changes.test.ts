@@ -71,7 +71,7 @@ test("a role change waits for an earlier one that another tab has not sent", asy
   expect(alice.document?.participants.has(CAROL)).toBe(false);
 });
 
-test("with the host away, the notice says that a change which waits its turn is not held", async () => {
+test("with the host away, a removal behind a role change is held too", async () => {
   const { alice, bob } = await neighbours("Text");
   alice.edit((edits) => edits.setParticipant(CAROL, "editor"));
   await saved(alice);
@@ -80,8 +80,8 @@ test("with the host away, the notice says that a change which waits its turn is 
   await bob.page.getByLabel(`Role of ${CAROL}`).selectOption("reader");
   await bob.reads("your server holds it");
   await bob.button(`Remove ${CAROL}`).click();
-  await bob.reads("stays on this device until the host has answered");
-  expect(await bob.page.getByText("your server holds it").count()).toBe(0);
+  await bob.button(`Remove ${CAROL}`).waitFor({ state: "detached" });
+  await bob.hasStatus("Held by your server");
 
   wake();
   await expect.poll(() => alice.document?.participants.has(CAROL)).toBe(false);

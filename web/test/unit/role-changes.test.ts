@@ -4,6 +4,7 @@ import type { Role } from "../../src/client/document/ops";
 import { DeltaSchema } from "../../src/client/generated/lattice/document_pb";
 import { roleChange } from "../../src/client/session/role-changes";
 import type { Submission } from "../../src/client/session/submission";
+import { effectOf } from "../../src/client/session/turns";
 import { Writer } from "../../src/client/session/writer";
 import { randomFrom } from "../support/documents";
 import { FakeHost, ID } from "../support/fake-host";
@@ -280,8 +281,10 @@ test("role changes that were stored without turns, and apart, are sent in order"
 /** Two tabs with one store. Nothing moves on the first one's socket unless a test says so. */
 async function twoTabs(): Promise<[Tab, Tab]> {
   let turn = 1;
+  const isChange = (it: Submission) => effectOf(it).isChange;
   const shared = {
     nextTurn: () => ++turn,
+    othersLastChange: () => tabs[0].stored.findLast(isChange)?.turn ?? 0,
     unanswered: () => Promise.resolve(tabs.flatMap((it) => it.stored)),
   };
   const tabs: [Tab, Tab] = [new Tab(host, BOB, shared), new Tab(host, BOB, shared)];
@@ -316,6 +319,18 @@ test.each(["saved", "unsent", "refused"])(
     expect(stopped.conversation.saveState).toBe(fate === "refused" ? "refused" : "saved");
   },
 );
+
+test("typing follows another tab's unsent removal, and waits only until that is held", async () => {
+  const [stopped, next] = await twoTabs();
+  stopped.conversation.edit((edits) => edits.removeParticipant(CAROL));
+  next.type(" secret");
+  await vi.advanceTimersByTimeAsync(0);
+  expect(kindsSent(next)).toEqual(["removeParticipant"]);
+  await holdLast(next);
+  expect(kindsSent(next)).toEqual(["removeParticipant", "edit"]);
+  next.type("!");
+  expect(next.conversation.awaitsTurn).toBe(false);
+});
 
 test("a stopped tab's changes are repeated in turn, with the typing before them, across a lost socket", async () => {
   const [stopped, next] = await twoTabs();

@@ -15,13 +15,13 @@ import {
 import { LastWords } from "./last-words";
 import { Tabs } from "./tabs";
 import { listUndone } from "./undone";
+import { AccessChanges, nextTurn } from "./turns";
 
 /** Firefox asks the user about persistence, so that waits until there is something to lose. */
 const UNSAVED_FOR_LONG_MS = 3000;
 const RETRY_MS = 1000;
 const HUNG_MS = 2000;
 const HUNG_READ_MS = 10_000;
-const TURN_KEY = "lattice.1.turn";
 
 /**
  * One account's unsaved deltas and refused text on this device. Each delta belongs to the tab that
@@ -39,7 +39,11 @@ export class DeviceStore implements SubmissionStore {
   readonly refusals = signal<readonly KeptRefusal[]>([]);
   /** Fires when a write has ended. */
   readonly writes = new Listeners();
-  readonly shared = { nextTurn, unanswered: (id: string) => this.unanswered(id) };
+  readonly shared = {
+    nextTurn,
+    othersLastChange: () => this.changes.lastOfOthers(),
+    unanswered: (id: string) => this.unanswered(id),
+  };
   /** Whether the last write of text failed, as when the disk is full. */
   failed = false;
   /** This tab's deltas, by writer and number. */
@@ -49,6 +53,7 @@ export class DeviceStore implements SubmissionStore {
   /** By writer: the deltas up to this number are to be deleted. */
   private readonly answered = new Map<number, number>();
   private readonly lastWords: LastWords;
+  private readonly changes = new AccessChanges();
   private readonly closing = new AbortController();
   /** Set while a session uses the store. */
   private send: ((submissions: Submission[]) => void) | undefined;
@@ -82,7 +87,10 @@ export class DeviceStore implements SubmissionStore {
     const store = new DeviceStore(address, await openDatabase(address));
     await store.loadRefusals();
     const withLastWords = store.lastWords.all().map(({ tab }) => tab);
-    await store.tabs.join([...(await tabsWithDeltas(store.db)), ...withLastWords]);
+    const lastChange = store.changes.lastOfOthers();
+    const withDeltas = await tabsWithDeltas(store.db);
+    if (withDeltas.length === 0) store.changes.passOver(lastChange);
+    await store.tabs.join([...withDeltas, ...withLastWords]);
     return store;
   }
 
@@ -114,6 +122,7 @@ export class DeviceStore implements SubmissionStore {
     const replaced = this.deltas.get(submission.writer)?.get(submission.number);
     if (replaced) this.unwritten.delete(replaced);
     this.own(submission);
+    this.changes.note(submission);
     this.unwritten.set(submission, performance.now());
     this.writeSoon();
     this.unsavedTimer ??= setTimeout(askToPersist, UNSAVED_FOR_LONG_MS);
@@ -342,17 +351,6 @@ export class DeviceStore implements SubmissionStore {
   private setStranded(stranded: boolean): void {
     const others = [...DeviceStore.stranded.value].filter(([, store]) => store !== this);
     DeviceStore.stranded.value = new Map(stranded ? [...others, [this.address, this]] : others);
-  }
-}
-
-/** The time, unless the clock has been put back. */
-function nextTurn(): number {
-  try {
-    const turn = Math.max(Date.now(), Number(localStorage.getItem(TURN_KEY)) + 1 || 0);
-    localStorage.setItem(TURN_KEY, String(turn));
-    return turn;
-  } catch {
-    return Date.now();
   }
 }
 

@@ -93,11 +93,9 @@ export function Notices({ conversation }: { conversation: Conversation }) {
       )}
       {!offline && host.state === "unreachable" && (
         <Notice title={`${hostName} is unreachable.`}>
-          It hosts this conversation, so you may be missing edits.{" "}
-          {conversation.awaitsTurn
-            ? "Your last change of people, with what you type after it, stays on this device until the host has answered the earlier one. Only this browser can send it."
-            : "You can keep typing: your server holds it and delivers it later."}{" "}
-          {isLongAway && offer} {(isLongAway || successor) && setAside}
+          It hosts this conversation, so you may be missing edits. You can keep typing: your server
+          holds it and delivers it later. {isLongAway && offer}{" "}
+          {(isLongAway || successor) && setAside}
         </Notice>
       )}
       {!offline && catchingUp && host.state === "catchingUp" && (

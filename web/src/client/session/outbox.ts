@@ -53,6 +53,8 @@ export interface SubmissionStore {
   readonly shared?: {
     /** Higher than any that it has given to any client. */
     nextTurn(): number;
+    /** The turn of the last change of access that another client has added, or 0. Each edit asks. */
+    othersLastChange?(): number;
     /** Every client's deltas of a conversation, and those that nobody has been given yet. */
     unanswered(conversation: string): Promise<readonly Submission[]>;
   };
@@ -110,6 +112,8 @@ export class Outbox {
    * store had failed, the next number may be taken, and only the server can tell by which delta.
    */
   private readonly carriedOnFrom = new Map<number, number>();
+  /** By conversation: the last of other clients' changes of access that an edit here was put behind. */
+  private readonly followedChanges = new Map<string, number>();
   /** By conversation: the latest that has not been dismissed. */
   private readonly refusals = new Map<string, Refusal>();
   /**
@@ -164,7 +168,11 @@ export class Outbox {
    */
   submit(submission: Submission): void {
     const backlog = this.backlogOf(submission);
-    if (!this.isBehindChange(backlog)) {
+    const othersChange = guarded(() => this.parts.store?.shared?.othersLastChange?.()) ?? 0;
+    const { conversation } = backlog;
+    if (othersChange > (this.followedChanges.get(conversation) ?? 0)) {
+      this.followedChanges.set(conversation, othersChange);
+    } else if (!this.isBehindChange(backlog)) {
       this.take(submission);
       return;
     }
@@ -278,6 +286,7 @@ export class Outbox {
 
   held({ writer, number }: wire.Held): void {
     this.reminders.held(Number(writer), Number(number));
+    this.lookAgainAfter(Number(writer));
     const backlog = this.backlogs.get(Number(writer));
     if (!backlog) return;
     backlog.heldNumber = Math.max(backlog.heldNumber, Number(number));
@@ -294,6 +303,7 @@ export class Outbox {
   /** The host takes a writer's deltas in order, so this answers the earlier ones too. */
   saved(writer: number, number: number): void {
     this.reminders.answer(writer, number);
+    this.lookAgainAfter(writer);
     if (number > (this.carriedOnFrom.get(writer) ?? Infinity)) this.carriedOnFrom.delete(writer);
     const backlog = this.backlogs.get(writer);
     const first = backlog?.submissions[0];
@@ -416,6 +426,16 @@ export class Outbox {
       };
       if (next) check.timer = setTimeout(again, TURN_CHECK_MS);
       else backlog.turnCheck = undefined;
+    }
+    this.takeTurns();
+  }
+
+  /** The server has spoken of a writer's deltas, which may be another client's that hold up this one's. */
+  private lookAgainAfter(writer: number): void {
+    if (!this.reminders.covers(writer)) return;
+    for (const backlog of this.backlogs.values()) {
+      clearTimeout(backlog.turnCheck?.timer);
+      if (backlog.turnCheck?.timer) backlog.turnCheck = undefined;
     }
     this.takeTurns();
   }

@@ -1,15 +1,12 @@
 import type { Submission } from "./submission";
 
-/** The client that owns a delta has this long to get its answer, and to note that in the store. */
-const PATIENCE_MS = 2000;
-
 /**
- * Repeats other clients' stored deltas that hold up this one's, since those clients may be stopped.
- * A repeat is harmless and gets its first answer. The deltas stay theirs: nothing is stored, shown
+ * Repeats other clients' stored deltas that hold up this one's, since those clients may be stopped, and
+ * only the server can say what it holds. A repeat is harmless and gets its first answer. The deltas stay theirs: nothing is stored, shown
  * or carried on here, and they deal with a refusal when they hear of it themselves.
  */
 export class Reminders {
-  /** By writer: the last delta to repeat, and when, by `performance.now()`. */
+  /** By writer: the last delta that was repeated, and when to do so again, by `performance.now()`. */
   private readonly planned = new Map<number, { number: number; atMs: number }>();
   /** By writer: the deltas up to this number have their answers. */
   private readonly answered = new Map<number, number>();
@@ -31,12 +28,14 @@ export class Reminders {
     const last = submissions.at(-1);
     if (!last) return;
     const plan = this.planned.get(last.writer);
-    if (plan?.number !== last.number) {
-      this.planned.set(last.writer, { number: last.number, atMs: performance.now() + PATIENCE_MS });
-    } else if (plan.atMs <= performance.now()) {
-      plan.atMs = Infinity;
-      for (const submission of submissions) this.send(submission);
-    }
+    if (plan?.number === last.number && plan.atMs > performance.now()) return;
+    this.planned.set(last.writer, { number: last.number, atMs: Infinity });
+    for (const submission of submissions) this.send(submission);
+  }
+
+  /** Whether it has repeated some of the writer's. */
+  covers(writer: number): boolean {
+    return this.planned.has(writer);
   }
 
   answer(writer: number, number: number): void {

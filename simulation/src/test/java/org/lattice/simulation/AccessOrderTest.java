@@ -129,33 +129,36 @@ class AccessOrderTest extends CallStory {
   void aKeyBehindAnInvitationDoesNotTakeItPastHeldTyping() {
     RawClient laptop = open(BOB, pad());
     RawClient phone = open(BOB, pad());
-    Typist deleter = new Typist(laptop, 1);
+    Typist paster = new Typist(laptop, 1);
     Typist inviter = new Typist(phone, 2);
-    federation.linkDown(A);
-    for (int n = 0; n < 30; n++) {
-      deleter.post();
+    setRelay(100, 1);
+    for (int n = 0; n < 20; n++) {
+      paster.submit(say(++messages, "k".repeat(20_000)));
     }
-    federation.runFor(ofMillis(300));
+    federation.runFor(ofMillis(100));
     inviter.submit(List.of(INVITATION));
     inviter.post();
-    federation.runFor(ofSeconds(10));
-    federation.heal(A);
 
-    federation.await("all is saved", () -> saved.size() == 34);
-    assertThat(placeOf(INVITATION)).isEqualTo(32);
+    federation.await("all is saved", () -> saved.size() == 24);
+    assertThat(placeOf(INVITATION)).isEqualTo(22);
   }
 
-  /** The first key is held before the removal comes, or is in the same log entry. */
+  /** The first edit is a key that is held, or a paste that shares the removal's log entry. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 30})
-  void aRemovalThatIsStillBeingHeldKeepsItsPlaceBetweenTwoKeys(int pauseMillis) {
+  @ValueSource(booleans = {false, true})
+  void aRemovalThatIsStillBeingHeldKeepsItsPlaceBetweenTwoEdits(boolean pastes) {
     save(new Op.SetParticipant(BOB, Role.OWNER));
     setRelay(100, 100);
     RawClient client = open(BOB, pad());
     Typist typist = new Typist(client, 1);
     Typist manager = new Typist(client, 2);
-    typist.post();
-    federation.runFor(ofMillis(pauseMillis));
+    if (pastes) {
+      typist.submit(say(++messages, "k".repeat(5000)));
+    } else {
+      int held = client.received(ServerMessage::hasHeld).size();
+      typist.post();
+      federation.await("it is held", () -> client.received(ServerMessage::hasHeld).size() > held);
+    }
     manager.submit(List.of(REMOVAL));
     typist.post();
 
