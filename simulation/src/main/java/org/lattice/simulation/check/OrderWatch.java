@@ -5,7 +5,7 @@ import static org.lattice.simulation.check.BrokenPromise.require;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.lattice.document.Conversation;
@@ -23,7 +23,7 @@ final class OrderWatch {
   private record Key(WriterId writer, long number) {}
 
   /** By client: what it has sent, as far as that may be unanswered. */
-  private final Map<Object, List<Sent>> sent = new IdentityHashMap<>();
+  private final Map<Object, List<Sent>> sent = new HashMap<>();
 
   private final ListMultimap<Key, Sent> successors = ArrayListMultimap.create();
 
