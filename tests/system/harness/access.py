@@ -1,5 +1,6 @@
 """Steps that the cases about access across a restore share."""
 
+import shutil
 import signal
 from pathlib import Path
 
@@ -55,6 +56,14 @@ def restore(domain: Domain, file: Path, how: signal.Signals = signal.SIGTERM) ->
     domain.stop(how)
     each(lambda node: node.cli("restore", file, "--keep-tokens"), domain.nodes)
     domain.start()
+
+
+def restore_on_new_disks(domain: Domain, file: Path) -> None:
+    """No old data then gives back what came after the backup."""
+    domain.stop()
+    for node in domain.nodes:
+        shutil.rmtree(node.data)
+    restore(domain, file)
 
 
 def lose_account(rig: Rig, names: list[str]) -> tuple[Domain, list[str]]:

@@ -43,7 +43,7 @@ def story(rig: Rig) -> str | None:
     if heads[0] != heads[1]:
         return f"at version {last} they have {heads}"
     code, again = beta.ask("bob", "PATCH", path, {"attributes": {KEY: "again"}})
-    return None if code == (200 if CONTROL else 403) else f"setting it again gets {code} {again}"
+    return None if code == (200 if CONTROL else 422) else f"setting it again gets {code} {again}"
 
 
 main(story)

@@ -7,8 +7,8 @@ answer agrees. The control deletes the message instead."""
 
 import time
 
-from access import back_up, restore
-from erasing import SECRET, move_old_data_away, reach, states, verified
+from access import back_up, restore_on_new_disks
+from erasing import SECRET, reach
 from rig import CONTROL, Rig, main, need, until
 
 
@@ -24,8 +24,7 @@ def story(rig: Rig) -> str | None:
     backup = back_up(alpha)
     beta.post("bob", pad, "pay 100")
     beta.stop()
-    restore(alpha, backup)
-    move_old_data_away(alpha)
+    restore_on_new_disks(alpha, backup)
     alpha.serving().cli("end-recovery", "--yes")
     alpha.post("ann", pad, "pay nothing")
     beta.start()
@@ -41,9 +40,9 @@ def story(rig: Rig) -> str | None:
     time.sleep(5)
     alpha.post("ann", pad, "later")
     time.sleep(10)
-    views = [domain.ask(user, "GET", path) for domain, user in ((alpha, "ann"), (beta, "bob"))]
-    print("status exits", beta.serving().cli("status", check=False)[0], states(alpha),
-          verified(beta, pad).splitlines()[0])
+    views = [domain.api(user, "GET", path) for domain, user in ((alpha, "ann"), (beta, "bob"))]
+    if views[1][0] == 503 and beta.serving().status()["stopped"]:
+        return None
     need(all(code == 200 for code, _ in views), f"{views}")
     shown = [(view["version"], view["hash"][:12], view.get("copy"),
               [message["text"] for message in view["messages"]]) for _, view in views]

@@ -6,8 +6,8 @@ It must take the branch that it had last. The control deletes the message instea
 
 import time
 
-from access import back_up, restore
-from erasing import SECRET, move_old_data_away, reach
+from access import back_up, restore_on_new_disks
+from erasing import SECRET, reach
 from rig import CONTROL, Rig, main, need, until
 
 
@@ -24,8 +24,7 @@ def story(rig: Rig) -> str | None:
     beta.stop()
     alpha.post("ann", pad, "pay 100")
     second = back_up(alpha, "second")
-    restore(alpha, first)
-    move_old_data_away(alpha)
+    restore_on_new_disks(alpha, first)
     beta.start()
     alpha.post("ann", pad, "pay nothing")
     time.sleep(5)
@@ -38,7 +37,7 @@ def story(rig: Rig) -> str | None:
         need(reach(alpha, alpha="erased", beta="erased"), "it was not erased")
     until("Bob reads it", lambda: "pay nothing" in str(beta.texts("bob", pad)))
 
-    restore(alpha, second)
+    restore_on_new_disks(alpha, second)
     alpha.post("ann", pad, "later")
     until("Bob reads on", lambda: "later" in str(beta.texts("bob", pad)))
     views = [domain.ask(user, "GET", path) for domain, user in ((alpha, "ann"), (beta, "bob"))]

@@ -20,7 +20,8 @@ public final class Excess {
         if (op instanceof Op.SetAttribute set) {
           checkKey(set);
           if (set.key().equals(ErasureMark.SALT) && !set.value().isEmpty()) {
-            throw new Refusal(Refusal.FORBIDDEN, "The attribute erase. is reserved for erasures.");
+            throw new Refusal(
+                Refusal.DOES_NOT_FIT, "The attribute erase. is reserved for erasures.");
           }
         } else if (op instanceof Op.Edit edit) {
           for (int j = 0; j < edit.steps().size(); j++) {
