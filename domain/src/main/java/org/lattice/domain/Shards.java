@@ -360,13 +360,17 @@ public final class Shards {
       Copy copy = requireNonNull(copies.get(shard));
       Services services = copy.domain().services();
       CopyReport use = copy.domain().use(copy.store());
-      return services == null ? use : services.leadership().withFitness(use);
+      return services == null
+          ? use
+          : services.leadership().withFitness(use).toBuilder()
+              .setUnloaded(services.views().unloaded())
+              .build();
     }
 
     @Override
-    public void handOver(int shard, List<Integer> nodes) {
+    public void handOver(int shard, List<Integer> nodes, String why) {
       Copy copy = requireNonNull(copies.get(shard));
-      copy.loop().execute(() -> nodes.forEach(copy.post()::handOver));
+      copy.loop().execute(() -> nodes.forEach(node -> copy.post().handOver(node, why)));
     }
 
     @Override
@@ -437,7 +441,7 @@ public final class Shards {
 
     @Override
     public void handOver(int node) {
-      post.handOver(node);
+      post.handOver(node, "the root's leader asked for that, to spread the load or to move a copy");
     }
 
     @Override

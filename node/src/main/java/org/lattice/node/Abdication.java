@@ -10,12 +10,16 @@ import org.lattice.domain.shard.ShardMap;
 import org.lattice.network.NettyLoop;
 import org.lattice.network.TcpSiblings;
 import org.lattice.replication.ReplicatedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands over a stopping node's leaderships, so that no shard has to miss its leader and elect, and
  * its clients, so that they do not all reach its siblings at once.
  */
 record Abdication(int node, NettyLoop loop, Shards shards, TcpSiblings siblings) {
+  private static final Logger LOG = LoggerFactory.getLogger(Abdication.class);
+
   private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
   private static final int LONGEST_MOVE_SECONDS = 30;
 
@@ -58,6 +62,9 @@ record Abdication(int node, NettyLoop loop, Shards shards, TcpSiblings siblings)
         shards.copies().stream()
             .filter(copy -> leaderOf(copy) == Leader.SELF && loop.call(() -> hasSuccessor(copy)))
             .toList();
+    if (!led.isEmpty()) {
+      LOG.info("Stepping down from {} shards: this node is stopping", led.size());
+    }
     led.forEach(copy -> copy.loop().execute(copy.log()::stepDown));
     while (led.stream().anyMatch(copy -> leaderOf(copy) != Leader.ANOTHER)
         && System.nanoTime() - deadline < 0) {

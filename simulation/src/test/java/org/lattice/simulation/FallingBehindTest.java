@@ -1,12 +1,13 @@
 package org.lattice.simulation;
 
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.text;
 import static org.lattice.simulation.User.type;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.lattice.client.ConversationListener;
@@ -18,7 +19,9 @@ class FallingBehindTest extends Story {
   /** More than a node checks at once. */
   private static final int MANY = 1100;
 
-  private static final int CHORES = 20_000;
+  /** They take half a minute, and cost no simulated time, so that the node does not seem busy. */
+  private static final int CHORES = 600_000;
+
   private static final int STEPS_PER_CHORE = 64;
 
   private final OpenConversation atAlice = startPad(BOB);
@@ -63,6 +66,30 @@ class FallingBehindTest extends Story {
     awaitBeforeTheChores("Bob sees it", () -> atBob.version() == atAlice.version());
   }
 
+  @Test
+  void noClientsAreMovedThereUntilItHasLoadedItsDocuments() {
+    User alice = federation.user(ALICE);
+    List<OpenConversation> cold =
+        IntStream.range(0, 20).mapToObj(n -> alice.create("c" + n, ">", List.of(BOB))).toList();
+    cold.forEach(this::typeMany);
+    converge();
+    crowdTheNode();
+    for (OpenConversation open : cold) {
+      var _ = bob.client().open(open.id(), new ConversationListener() {});
+    }
+    federation.runFor(ofSeconds(3));
+
+    int leader = federation.domain(B).leader().number();
+    for (int client = 0; client < 300; client++) {
+      var _ = federation.user(BOB, leader, checker.client(BOB));
+    }
+
+    federation.runFor(ofSeconds(15));
+    assertThat(node.domain().balance().clients()).isOne();
+    federation.await(
+        "it has its share", ofSeconds(120), () -> node.domain().balance().clients() > 100);
+  }
+
   private void typeMany(OpenConversation open) {
     for (int key = 0; key < MANY; key++) {
       type(open, "x");
@@ -72,7 +99,6 @@ class FallingBehindTest extends Story {
 
   /** Each chore has a place of its own in the agenda, so whatever else is awaited comes last. */
   private void crowdTheNode() {
-    node.process().setTaskCost(ofMillis(1));
     node.process()
         .execute(
             () -> {

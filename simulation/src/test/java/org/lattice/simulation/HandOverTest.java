@@ -127,7 +127,7 @@ class HandOverTest extends ShardStory {
     for (SimulatedNode node : sharded.nodes()) {
       Shards.Copy copy = requireNonNull(node.shards().copy(shard));
       if (copy.log().status().leading()) {
-        node.process().execute(() -> copy.post().handOver((node.number() + 1) % 3));
+        node.process().execute(() -> copy.post().handOver((node.number() + 1) % 3, "a test asks"));
       }
     }
   }

@@ -110,7 +110,7 @@ class IdentityTest extends ShardStory {
   void aSplitTakesNoFolderThatWasLeftBehind() {
     leaveFoldersInAGrownDomain(founders.subList(1, SEATS));
     while (!sharded.leader().equals(founders.getFirst())) {
-      sharded.leader().shards().root().post().handOver(0);
+      sharded.leader().shards().root().post().handOver(0, "a test asks");
       federation.runFor(ofMillis(200));
     }
 

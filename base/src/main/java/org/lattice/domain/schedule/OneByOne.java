@@ -44,6 +44,10 @@ public final class OneByOne {
     }
   }
 
+  public int size() {
+    return jobs.size();
+  }
+
   public boolean isCrowded() {
     return jobs.size() >= BackgroundWork.CROWD;
   }

@@ -27,12 +27,16 @@ import org.lattice.replication.Replica;
 import org.lattice.replication.ReplicaSettings;
 import org.lattice.replication.ReplicatedLog;
 import org.lattice.replication.scope.Heritage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One shard's storage on one node, which runs as the map says: as a seat, as a guest or not at all.
  * To the state machine it is one log throughout. Used on the shard's loop.
  */
 public final class Post implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(Post.class);
+
   private static final int NONE = -1;
 
   /** A vacancy ends by an entry of the root. So a root that needs the old holder takes it back. */
@@ -111,8 +115,10 @@ public final class Post implements ReplicatedLog {
   }
 
   /** Nothing happens unless this copy leads, and that node's keeps up. */
-  public void handOver(int node) {
-    var _ = replica.handOver(seats.seatOf(node));
+  public void handOver(int node, String why) {
+    if (replica.handOver(seats.seatOf(node))) {
+      LOG.info("Handed shard {} over to node {}: {}", parts.shard(), node, why);
+    }
   }
 
   boolean isMoving() {

@@ -80,7 +80,7 @@ public final class Reach {
           shard.number(),
           fitter.getFirst());
       outdone.remove(shard.number());
-      owner.handOver(shard.number(), fitter);
+      owner.handOver(shard.number(), fitter, "that node reaches more of the other shards' leaders");
     }
   }
 

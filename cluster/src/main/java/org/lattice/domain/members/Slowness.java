@@ -87,7 +87,7 @@ public final class Slowness {
   /** The node. */
   public interface Owner {
     /** If it leads that shard, to the first of those nodes that can take it at once. */
-    void handOver(int shard, List<Integer> nodes);
+    void handOver(int shard, List<Integer> nodes, String why);
 
     void reportsChanged();
   }
@@ -160,11 +160,14 @@ public final class Slowness {
   private void handOverIfBetter(ShardMap.Shard shard) {
     double share = absent.getAsDouble();
     if (slow) {
-      owner.handOver(shard.number(), successors(shard));
+      owner.handOver(shard.number(), successors(shard), "this node is slow");
     } else if (roll.seat(self, shard).getOccupied() >= FULL_SHARD_SHARE) {
       owner.handOver(
           shard.number(),
-          successors(shard).stream().filter(node -> isBetter(roll.report(node), share)).toList());
+          successors(shard).stream().filter(node -> isBetter(roll.report(node), share)).toList(),
+          "its thread is nearly full, and this machine's host takes "
+              + Math.round(100 * share)
+              + "% of the time");
     }
   }
 

@@ -233,7 +233,7 @@ class SlownessTest implements Slowness.Owner {
   }
 
   @Override
-  public void handOver(int shard, List<Integer> nodes) {
+  public void handOver(int shard, List<Integer> nodes, String why) {
     successors.addAll(nodes);
   }
 

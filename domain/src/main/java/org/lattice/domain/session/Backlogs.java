@@ -47,6 +47,11 @@ public final class Backlogs {
     }
   }
 
+  /** About how many documents have yet to be shown to anyone. */
+  int unloaded() {
+    return typed.size() + cold.size();
+  }
+
   boolean isCrowded() {
     return cold.isCrowded() || typed.isCrowded();
   }

@@ -72,6 +72,11 @@ public final class Views implements Ledger.Listener, Leadership.Listener {
         new Reports(loop, task -> parts.barrier(() -> loop.execute(task)), leadership::share);
   }
 
+  /** About how many of them wait for a long check of their history. */
+  public int unloaded() {
+    return parts.backlogs().unloaded();
+  }
+
   public int count() {
     return views.size();
   }

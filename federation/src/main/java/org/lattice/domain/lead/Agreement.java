@@ -25,6 +25,8 @@ import org.lattice.platform.Loop;
 import org.lattice.protocol.Segment;
 import org.lattice.protocol.proto.FederationProto.Refusal;
 import org.lattice.replication.ReplicatedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checks that a domain's nodes made the same history of their log. The leader, whose history other
@@ -32,6 +34,8 @@ import org.lattice.replication.ReplicatedLog;
  * entries, but neither serves nor leads, until an operator replaces it or the leader's is gone.
  */
 public final class Agreement implements Feature, Ledger.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Agreement.class);
+
   private static final long COMPARE_NANOS = 3 * SECOND;
   private static final long REPORT_NANOS = SECOND;
   private static final long HEARD_NANOS = 3 * REPORT_NANOS;
@@ -184,6 +188,7 @@ public final class Agreement implements Feature, Ledger.Listener {
       if (divergedSiblings() == siblings) {
         ledger.divergences().forget();
       } else {
+        LOG.warn("Stepping down: this node's copy of a conversation differs from a sibling's");
         log.stepDown();
       }
     }

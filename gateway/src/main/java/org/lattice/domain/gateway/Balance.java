@@ -70,6 +70,7 @@ public final class Balance {
   private final Alarm tick;
   private final Map<Integer, Report> reports = new TreeMap<>();
   private final Map<Integer, Integer> ticksAway = new HashMap<>();
+  private final Map<Integer, Intake> intakes = new HashMap<>();
   private NodeList nodes;
   private boolean leading;
   private boolean leaving;
@@ -144,6 +145,7 @@ public final class Balance {
     ShardMap map = neighbours.map();
     follow(NodeList.of(settings, map.members()));
     gatherReports(map);
+    watchIntakes();
     int all = clients();
     int most = all;
     for (Report report : reports.values()) {
@@ -175,8 +177,11 @@ public final class Balance {
     if (draining || slow.contains(settings.node())) {
       drain(draining || hardlyRuns() ? spread.emptying() : spread.easing());
     } else if (all >= settings.crowd()) {
-      List<Move> moves = spread.settling(loop.nanos() - easyNanos > OVERLOAD_NANOS);
-      moves.forEach(this::move);
+      List<Move> moves =
+          spread.settling(
+              loop.nanos() - easyNanos > OVERLOAD_NANOS,
+              node -> intake(node).isResting(loop.nanos()));
+      moves.stream().map(this::paced).forEach(this::move);
       // Two nodes that are left alone, or that take clients in haste, have no time for standbys.
       if (reports.size() > 1 && moves.stream().noneMatch(Balance::isHasty)) {
         invite(List.copyOf(spread.takers().entrySet()));
@@ -221,6 +226,25 @@ public final class Balance {
         heard(node, its.setLeads(node == leader).build());
       }
     }
+  }
+
+  private void watchIntakes() {
+    Roll roll = neighbours.roll();
+    for (int node : nodes.numbers()) {
+      NodeReport report = roll.report(node);
+      if (report != null) {
+        intake(node).heard(report, roll.isRobbed(node), loop.nanos());
+      }
+    }
+  }
+
+  private Intake intake(int node) {
+    return intakes.computeIfAbsent(node, _ -> new Intake(loop.nanos()));
+  }
+
+  private Move paced(Move move) {
+    double perSecond = intake(move.node()).pace(move.perSecond(), loop.nanos());
+    return new Move(move.node(), perSecond, move.urgent());
   }
 
   private boolean serves() {

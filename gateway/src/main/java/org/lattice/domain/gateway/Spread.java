@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.lattice.domain.proto.LedgerProto.NodeLoad;
 
 /**
@@ -119,13 +120,17 @@ final class Spread {
     return Math.max(LEAST_ROOM, OVERLOADED - requireNonNull(takersInNeed.get(taker)).getBusy());
   }
 
-  /** {@code overloaded} is whether this node has been so for longer than a failover takes. */
-  List<Move> settling(boolean overloaded) {
+  /**
+   * {@code overloaded} is whether this node has been so for longer than a failover takes. A {@code
+   * resting} sibling is given only what relieves this node.
+   */
+  List<Move> settling(boolean overloaded, IntPredicate resting) {
     var moves = new ArrayList<Move>();
     takers.forEach(
         (node, to) -> {
           double relief = Math.max(overloaded ? forLoad(to) : 0, forRoom(to));
-          double perSecond = Math.min(Math.max(relief, forEvenness(to)), mostPerSecond(to));
+          double evening = resting.test(node) ? 0 : forEvenness(to);
+          double perSecond = Math.min(Math.max(relief, evening), mostPerSecond(to));
           if (perSecond > 0) {
             moves.add(new Move(node, perSecond, relief > 0 || isSpared(own)));
           }

@@ -61,7 +61,18 @@ final class SpreadTest {
     Spread spread = new Spread(load(0, 1), Map.of(1, load(1, 0.5), 2, load(2, 0.5)));
 
     assertThat(spread.easing()).extracting(Spread.Move::node).containsExactly(1);
-    assertThat(spread.settling(true)).isEmpty();
+    assertThat(spread.settling(true, _ -> false)).isEmpty();
+  }
+
+  @Test
+  void aRestingNodeTakesClientsOnlyFromAnOverloadedOne() {
+    clients = new double[] {5000, 0, 5000};
+    Map<Integer, NodeLoad> siblings = Map.of(1, load(1, 0.1), 2, load(2, 0.5));
+
+    assertThat(new Spread(load(0, 0.5), siblings).settling(false, _ -> false)).isNotEmpty();
+    assertThat(new Spread(load(0, 0.5), siblings).settling(false, node -> node == 1)).isEmpty();
+    assertThat(new Spread(load(0, 0.9), siblings).settling(true, node -> node == 1))
+        .anyMatch(move -> move.node() == 1);
   }
 
   @Test
@@ -138,7 +149,8 @@ final class SpreadTest {
         IntStream.range(0, loads.length).forEach(other -> siblings.put(other, loads[other]));
         siblings.remove(node);
         boolean overloaded = loads[node].getBusy() > Spread.OVERLOADED;
-        for (Spread.Move move : new Spread(loads[node], siblings).settling(overloaded)) {
+        for (Spread.Move move :
+            new Spread(loads[node], siblings).settling(overloaded, _ -> false)) {
           clients[node] -= move.perSecond();
           clients[move.node()] += move.perSecond();
           moved += move.perSecond();
