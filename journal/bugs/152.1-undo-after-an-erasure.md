@@ -18,3 +18,5 @@ Such a leap now also ends the writer, as the mark itself does.
 **Tests.** `after-erasure.test.ts` in Chromium, live and across a leap, and `undo.test.ts`. Both browser cases saved the password before. A third checks that a leap without an erasure leaves undo alone.
 
 **Cost.** A message that was erased once, and is changed again during a leap, loses its undo too. An undo that is made before the page has heard of the erasure is an edit under way, and is saved.
+
+**Still open** is that last case, offline. `open-bugs.test.ts` has it. Only the host could stop it, by refusing a delta that marks erased items as `restored`. I did not try that. The refused text would then be on its author's server.

@@ -1,6 +1,6 @@
 // Known issues. Each test fails at its last line, and passes only while it does.
 import { expect, test } from "vitest";
-import { ALICE, BOB, freeze, homeOf } from "../support/federation";
+import { ALICE, BOB, erase, freeze, homeOf } from "../support/federation";
 import { neighbours } from "../support/neighbours";
 import { occupyStorage } from "../support/situations";
 
@@ -54,3 +54,22 @@ test.fails("an emptied message goes when its page closes while the disk is busy"
   await other.goto(`/#/${alice.id}`);
   await expect.poll(() => message.gone, { timeout: 5000 }).toBe(true);
 });
+
+test.fails(
+  "an undo that is made offline brings back no words that were erased meanwhile",
+  async () => {
+    const { alice, bob, message, becomes } = await neighbours("Use hunter2");
+    await bob.point(0, "hunter2", "select");
+    await bob.press("Backspace");
+    await becomes("Use ");
+    await bob.hasStatus("Saved");
+    bob.linked = false;
+    await erase(alice, message.id);
+    await bob.press("Control+z");
+    await bob.composer.click();
+    await bob.type("Done");
+    bob.linked = true;
+    await expect.poll(() => alice.document?.messages[1]?.text).toBe("Done");
+    expect(message.text).toBe("");
+  },
+);
