@@ -9,6 +9,7 @@ The open conversation's entry is loaded again after a leap, and after a deletion
 
 Asking for `firstVersion` at each piece of news lost: that falls back to 0 after the scrub, so a page that was away meanwhile would see no change.
 
-**Tests.** `after-erasure.test.ts` for the playback and the open entry, and `InboxNewsTest.anErasureIsToldAllTheSame`. The playback's and the server's failed before. A browser test of the muted entry passed without the fix, so I dropped it.
+**Tests.** The playback's in `after-erasure.test.ts`, `own-entry.test.ts` and `InboxNewsTest.anErasureIsToldAllTheSame` failed without the fix.
+The browser tests of the entry pass without it, since something else loads the entry in a page's first seconds. The two `inbox_keeps_*` system cases are the testers' own.
 
 **Cost.** Each watching page loads one entry for each erasure. A playback that is opened by its address also loads a snapshot, and shows its person as present.

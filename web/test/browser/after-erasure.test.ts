@@ -82,10 +82,15 @@ test.each(["deleted", "erased"])("the open conversation's entry loses what is %s
     for (const text of ["Notes", "hunter2"]) edits.post(text);
   });
   const secret = alice.document?.messages[1] ?? expect.unreachable();
-  const bob = await Person.arrive(BOB, alice.id, { cuttable: true });
+  const bob = await Person.arrive(BOB);
+  // It loads its lists once more, some time after it has connected.
+  await Promise.all([bob.page.waitForResponse(/\/v1\/held/), bob.page.reload()]);
+  await bob.page.goto(`/#/${alice.id}`);
+  await bob.sees("Notes", "hunter2");
+  const api = await apiOf(BOB);
+  await expect.poll(async () => (await api.entry(alice.id)).unread).toBe(0);
   const entry = bob.page.locator(`nav a[href="#/${alice.id}"]`);
   await entry.getByText("hunter2").waitFor();
-  bob.hearsNews = false;
   if (how === "erased") await erase(alice, secret.id);
   else alice.edit((edits) => edits.deleteMessage(secret));
   await entry.getByText("Notes").waitFor();

@@ -1,10 +1,12 @@
 // A tab that stays hidden gets no updates, so its document is no guide to what it may do unasked.
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { typeAt } from "../support/documents";
 import { BOB, erase, join, saved } from "../support/federation";
 import { attachNamed, holdUploads, keptFiles, named } from "../support/files";
 import { doze, setHidden } from "../support/hiding";
 import { neighbours } from "../support/neighbours";
+
+const GROUP = "_open@beta.test";
 
 test("a hidden tab that is closed leaves its empty message, which someone has filled", async () => {
   const { alice, bob } = await neighbours("Text");
@@ -80,9 +82,14 @@ test("typing goes on in its place when a group has replaced its person meanwhile
   alice.edit((edits) => edits.setAttribute("rules-wanted", "2"));
   await expect.poll(() => alice.document?.level).toBe(2);
   const home = await join(BOB, alice.id);
-  home.edit((edits) => edits.setParticipant("_all@beta.test", "editor"));
+  home.edit((edits) => edits.setParticipant(GROUP, "editor"));
+  // Later tests' accounts must not find it.
+  onTestFinished(() => {
+    alice.edit((edits) => edits.removeParticipant(GROUP));
+    return saved(alice);
+  });
   await saved(home);
-  await expect.poll(() => alice.document?.lists("_all@beta.test")).toBe(true);
+  await expect.poll(() => alice.document?.lists(GROUP)).toBe(true);
   alice.edit((edits) => edits.removeParticipant(BOB));
   await expect.poll(() => home.document?.lists(BOB)).toBe(false);
   bob.hearsNews = false;

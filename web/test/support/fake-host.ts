@@ -202,6 +202,7 @@ export class Link extends FakeNode {
         author: change.author,
         writer: BigInt(change.writer),
         number: BigInt(change.number),
+        timeMs: BigInt(change.timeMs),
         ops: change.ops.map(encodeOp),
       }));
       this.down.push({ case: "update", value: { ...head, changes } });
