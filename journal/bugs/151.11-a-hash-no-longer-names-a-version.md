@@ -19,6 +19,8 @@ Three faults with one cause: inside an erased span a version's hash is unknown, 
 
 **The checker** again requires each saved delta's base hash to be true. It excuses only the hash that the random runs plant, which is no branch's. It now also accepts `bad_base` and `DIVERGED` from a restored or overridden domain for a true hash in a span, since nothing there can tell it from a lost one. Two of the first hundred seeds meet that.
 
+**The first fix closed live clients.** A gateway resumes an open conversation when it turns to another copy, and an erasure could overtake that. Four of 400 seeds found it, 70003046 first. The gateway now says that it carries on, and such a resume passes in a span, as does one that had matched the head.
+
 **Tests.** `ErasedBasesTest` and `LostBranchErasureTest`. Five of their six stories failed before, and the sixth shows who may go on.
 
 **Cost.** The host's refusal needs format 7. On a domain that was ever restored or overridden, a device that resumes from within a span loads a snapshot. A new writer's first edit that crosses an erasure is refused there, and its text is kept. A member on 0.6.0 still sends its own clients zeros, and resumes them unchecked.

@@ -102,6 +102,21 @@ final class LostBranchErasureTest {
     assertThat(text(pad)).startsWith("?>").endsWith("[offline]");
   }
 
+  @Test
+  void aGatewayCarriesALiveClientOnAcrossAnErasure() {
+    var shown =
+        Open.newBuilder().setConversation(PAD).setVersion(pad.version()).setHash(pad.hash());
+    erase();
+
+    String token = federation.account(ALICE).token();
+    RawClient gateway = new RawClient(federation, ALICE, domain.leader(), token, Levels.SECOND);
+    gateway.request(ClientMessage.newBuilder().setOpen(shown.setContinues(true)));
+    federation.runFor(ofSeconds(5));
+
+    assertThat(CallStory.closings(gateway)).isEmpty();
+    assertThat(gateway.received(ServerMessage::hasUpdate)).isNotEmpty();
+  }
+
   private void erase() {
     MessageChoice choice = MessageChoice.newBuilder().addIds(SECRET).build();
     var _ = domain.call(root -> new Records(root).eraseMessages(PAD, choice, true));

@@ -283,7 +283,12 @@ final class Admission {
       return;
     }
     ByteString hash = viewer.open.getHash();
+    // An erasure that overtakes a viewer who was on this history a moment ago changes nothing.
+    boolean overtaken =
+        (viewer.resumed || viewer.open.getContinues())
+            && ErasedHashes.at(parts.ledger(), document, version).equals(Blanks.UNKNOWN);
     if (!Blanks.isStandIn(hash)
+        && !overtaken
         && !ErasedHashes.isOurs(parts.ledger(), document, version, hash::equals)) {
       viewer.close(Closed.Cause.DIVERGED);
       return;

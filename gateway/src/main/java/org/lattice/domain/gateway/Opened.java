@@ -94,6 +94,7 @@ final class Opened extends Chain.Link<Opened> {
                 .setConversation(conversation())
                 .setVersion(version)
                 .setHash(hash)
+                .setContinues(true)
                 .setCreate(asked.getCreate() && version == 0)
                 .build()
             : asked;
