@@ -9,6 +9,7 @@ At a follower, a change got its place in `Lines` only once it was applied. A key
 
 - In both libraries, of two writers' deltas of which either is such a change, the later waits until the earlier is held or answered. Two exceptions remain. Roles of different people commute, or a thousand invitations would take a thousand round trips. And a later change waits for the *answer* to a departure, which a server sends last.
 - At a follower, a change and whatever its author sends behind it stay in `Unapplied` until their commands are applied, and take their places one by one. Listeners hear of a whole log entry at once, so a key, a removal and a key in one entry had also been lined up writer by writer.
+- At the host, `LocalLines` keeps the order in which its own users' deltas reach the leader, so a backlog or a paste is no longer put behind a change.
 - An invitation names each writer's last unsaved deletion with a mark (`Prerequisite`). The host's leader and the follower's refuse it, as `earlier_refused`, if that was refused.
 
 **Options that lost,** all on paper, for the refused deletion.
@@ -36,5 +37,5 @@ At a follower, a change got its place in `Lines` only once it was applied. A key
 
 An invitation is also refused if the refused edit was only a backspace or a format. A mark is about 30 bytes of history. No format or rule level changed.
 
-**Not covered.** Earlier libraries keep their leak, as does a client of the socket that does not wait at the host's own domain. If both leaders run 0.6.0, a refused deletion does not stop the invitation.
+**Not covered.** A server keeps only the order in which deltas reach its leader. So earlier libraries, which send one writer's backlog after another's, can still leak. If both leaders run 0.6.0, a refused deletion does not stop the invitation.
 A change does not wait for another tab's or device's ordinary typing. Java's `resend` orders whole writers, so after a restart a mention can pass the invitation before it.

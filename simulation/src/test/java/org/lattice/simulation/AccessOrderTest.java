@@ -129,8 +129,8 @@ class AccessOrderTest extends CallStory {
   void aKeyBehindAnInvitationDoesNotTakeItPastHeldTyping() {
     RawClient laptop = open(BOB, pad());
     RawClient phone = open(BOB, pad());
-    Typist paster = new Typist(laptop, 1);
-    Typist inviter = new Typist(phone, 2);
+    Typist paster = new Typist(laptop, BOB, 1);
+    Typist inviter = new Typist(phone, BOB, 2);
     setRelay(100, 1);
     for (int n = 0; n < 20; n++) {
       paster.submit(say(++messages, "k".repeat(20_000)));
@@ -150,8 +150,8 @@ class AccessOrderTest extends CallStory {
     save(new Op.SetParticipant(BOB, Role.OWNER));
     setRelay(100, 100);
     RawClient client = open(BOB, pad());
-    Typist typist = new Typist(client, 1);
-    Typist manager = new Typist(client, 2);
+    Typist typist = new Typist(client, BOB, 1);
+    Typist manager = new Typist(client, BOB, 2);
     if (pastes) {
       typist.submit(say(++messages, "k".repeat(5000)));
     } else {
@@ -164,6 +164,22 @@ class AccessOrderTest extends CallStory {
 
     federation.await("all is saved", () -> saved.size() == 6);
     assertThat(placeOf(REMOVAL)).isEqualTo(4);
+  }
+
+  @Test
+  void theHostKeepsTheOrderForItsOwnUsersClientThatDoesNotWait() {
+    RawClient client = open(ALICE, pad());
+    Typist typist = new Typist(client, ALICE, 1);
+    Typist manager = new Typist(client, ALICE, 2);
+    Typist other = new Typist(client, ALICE, 3);
+    for (int n = 0; n < 100; n++) {
+      typist.post();
+    }
+    manager.submit(List.of(REMOVAL));
+    other.post();
+
+    federation.await("all is saved", () -> saved.size() == 105);
+    assertThat(placeOf(REMOVAL)).isEqualTo(103);
   }
 
   private OpenConversation open(User user) {
@@ -195,15 +211,15 @@ class AccessOrderTest extends CallStory {
     return saved.stream().map(ops -> ops.contains(op)).toList().indexOf(true);
   }
 
-  /** A writer of Bob's that waits for no answers, once its first delta is saved. */
+  /** A writer that waits for no answers, once its first delta is saved. */
   private final class Typist {
     private final RawClient client;
     private final WriterId id;
     private @Nullable Delta last;
 
-    Typist(RawClient client, long id) {
+    Typist(RawClient client, String author, long id) {
       this.client = client;
-      this.id = new WriterId(BOB, id);
+      this.id = new WriterId(author, id);
       federation.await("it opens", () -> !client.received(ServerMessage::hasSnapshot).isEmpty());
       post();
       federation.runFor(ofSeconds(3));

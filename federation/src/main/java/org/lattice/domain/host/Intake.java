@@ -96,6 +96,7 @@ final class Intake implements Rounds.Source {
   private final BooleanSupplier takesEdits;
   private final Map<String, Sender> senders = new LinkedHashMap<>();
   private final LinkedHashSet<Sender> ready = new LinkedHashSet<>();
+  private final LocalLines lines = new LocalLines();
   private final Alarm sweep;
 
   private final Alarm rest;
@@ -135,9 +136,10 @@ final class Intake implements Rounds.Source {
 
   /**
    * {@code work} is what a delta takes besides its size, counted as so many more bytes. {@code
-   * editorBytes} is what it has of the {@link EditorRoom}.
+   * editorBytes} is what it has of the {@link EditorRoom}. Only this domain's have a {@code place}.
    */
-  private record Waiting(Order order, long work, long editorBytes) {
+  private record Waiting(
+      Order order, long work, long editorBytes, LocalLines.@Nullable Place place) {
     long cost() {
       return order.getDelta().size() + work;
     }
@@ -198,6 +200,11 @@ final class Intake implements Rounds.Source {
 
     private boolean isAtLongWork() {
       return proposed < received && waiting.firstEntry().getValue().work() > PASTE_BYTES;
+    }
+
+    private boolean isOutOfTurn() {
+      LocalLines.Place place = waiting.isEmpty() ? null : waiting.firstEntry().getValue().place;
+      return place != null && place.mustWait();
     }
 
     /** Short backlogs go first, so that most writers are soon live again. None waits for ever. */
@@ -305,7 +312,9 @@ final class Intake implements Rounds.Source {
             .filter(group -> document.role(group) != null)
             .forEach(order::addGroups);
       }
-      queue.waiting.put(number, new Waiting(order.build(), work(copy, document, delta), editors));
+      var place = proof == null ? lines.new Place(copy.id(), delta) : null;
+      queue.waiting.put(
+          number, new Waiting(order.build(), work(copy, document, delta), editors, place));
       waits.begin(delta.writer().id() + number);
       Tracing.mark(term.loop(), Probe.LINED_UP, delta);
       count(queue, delta.bytes().size() + DELTA_OVERHEAD_BYTES);
@@ -353,8 +362,11 @@ final class Intake implements Rounds.Source {
   }
 
   private void lineUp(WriterQueue queue) {
-    while (queue.waiting.containsKey(queue.received + 1)) {
+    for (Waiting next; (next = queue.waiting.get(queue.received + 1)) != null; ) {
       queue.received++;
+      if (next.place != null) {
+        next.place.join();
+      }
     }
     if (queue.received > queue.proposed) {
       if (queue.sender.ready.add(queue)) {
@@ -464,6 +476,7 @@ final class Intake implements Rounds.Source {
 
   private boolean isResting(WriterQueue queue) {
     return (queue.isAtLongWork() && term.loop().nanos() - restEndNanos < 0)
+        || queue.isOutOfTurn()
         || overfillsRound(queue);
   }
 
@@ -626,6 +639,9 @@ final class Intake implements Rounds.Source {
 
   private Waiting poll(WriterQueue queue) {
     Waiting next = queue.waiting.pollFirstEntry().getValue();
+    if (next.place != null) {
+      next.place.leave();
+    }
     count(queue, -next.order().getDelta().size() - DELTA_OVERHEAD_BYTES);
     return next;
   }
