@@ -30,7 +30,7 @@ The load tool now fails a run in which a viewer lacks an ordered version for ove
 | The crowd's opens, median | 4,854 | 3,853 | 5,412 | 3,994 |
 | The crowd's opens | 12,247 / 12,646 | **13,558 / 14,152** | 11,571 / 11,848 | **12,800 / 13,445** |
 
-The phase `before` lasts 5 s, begins with the fault that halves the nodes' speed, and has no crowd. Its one worse figure was not traced. In the first run after the fix, most of the slowest waits of `crowd-opens` were between the node's socket and the client. The parts of the fix were not measured apart.
+The phase `before` lasts 5 s, begins with the fault that halves the nodes' speed, and has no crowd. Its one worse figure was not traced. In the first run after the fix, most of the slowest waits of `crowd-opens` were between the node's socket and the client. The parts of the fix were not measured apart. The control, without history, had 239 / 390 in `after`, on shared cores.
 
 **Options that lost.** The tester measured the first two, and the rest lost on paper.
 

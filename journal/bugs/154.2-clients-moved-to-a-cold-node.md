@@ -23,7 +23,7 @@
 | `delivered` in `clients-move` | 1,171 / 2,468 | 13,998 / 22,589 | 781 / 2,655 | 2,441 / 11,633 |
 | `saved` in `clients-move` | 1,208 / 1,980 | 8,448 / 20,275 | 573 / 1,274 | 1,000 / 4,045 |
 
-In `typists-come`, 1,200 typists arrive at once at cold documents. The longest wait there was worse in two of three runs.
+In `typists-come`, 1,200 typists arrive at once at cold documents. The longest wait there was worse in two of three runs, and in the control, which had 5,550. The old build ran only once. On shared cores the control, without a hand-over, had 312 / 540 for `delivered` in `clients-move`.
 
 The tester's script judged only saves, and showed the bug in one run of two. Deliveries were over 5 s in all six runs without pacing, the tester's four included, so the scenario now judges both. The load tool failed the last run above by itself, for a viewer who stayed 11.6 s behind.
 
