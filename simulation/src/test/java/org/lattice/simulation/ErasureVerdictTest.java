@@ -45,7 +45,7 @@ final class ErasureVerdictTest extends ErasureStory {
   void anAuthorsErasureThatRacesAnEditComesWhollyBeforeItOrIsRefused() {
     Set<String> answers = new HashSet<>();
     for (int lead = -RACES / 2; lead < RACES / 2; lead++) {
-      long id = 100 + lead;
+      long id = 100L + lead;
       change(ANN, say(id, "draft"));
       CompletableFuture<?> erasure = lead < 0 ? erasure(ANN).messages(ids(id), true) : null;
       federation.runFor(ofMillis(Math.max(0, -lead)));
