@@ -26,7 +26,8 @@ At a follower, a change got its place in `Lines` only once it was applied. A key
 **Tests.** `AccessOrderTest` and seven cases of `role-changes.test.ts`, seen to fail on the code before. The story of the key behind an invitation passed there at first: a short backlog leaves in one go, and so stays in order. It needed twenty pastes on a thin link.
 `OrderWatch` holds random runs to the rule, and failed 8 of the first 60 seeds on the code before. The testers' three scripts are in tests/system.
 
-**Cost.** Counted from the code, not timed. With nothing unanswered, a client sends at once, as before.
+**Cost.** At a follower of three nodes, an invitation was saved in 14.2 ms (0.6.0: 10.8), a removal in 14.3 (9.9), and a short post in 9.4 (9.2). Those are medians of 80 over a socket on loopback, from one run of each release, side by side on a busy machine.
+The waits below are counted from the code. With nothing unanswered, a client sends at once, as before.
 
 | What | Waits longer by |
 |---|---|
