@@ -1,5 +1,6 @@
 package org.lattice.simulation;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.simulation.User.text;
@@ -87,7 +88,7 @@ class FallingBehindTest extends Story {
     federation.runFor(ofSeconds(15));
     assertThat(node.domain().balance().clients()).isOne();
     federation.await(
-        "it has its share", ofSeconds(120), () -> node.domain().balance().clients() > 100);
+        "it has its share", ofMinutes(2), () -> node.domain().balance().clients() > 100);
   }
 
   private void typeMany(OpenConversation open) {
