@@ -136,7 +136,8 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [Tokens, hooks and Markdown for programs](tokens-for-programs.md) | |
 | [Addresses with nobody behind them](addresses-with-nobody-behind-them.md) | |
 | [Ending a stolen node's access](a-stolen-node.md) | |
-| [Access after a restore: one rule that fails closed](access-after-a-restore.md) | |
+| [Access after a restore: one rule that fails closed](access-after-a-restore.md) | Old data is no longer read for single kinds of row, and its history is no longer dropped: [taking-old-data-whole](taking-old-data-whole.md). |
+| [A restore takes old data whole](taking-old-data-whole.md) | |
 | [New conversations during a recovery](work-during-a-recovery.md) | |
 | [Backups of what has changed](backups-of-changes.md) | |
 | [Hiding the past from those who are added](newcomers.md) | |

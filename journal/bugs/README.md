@@ -578,11 +578,11 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 123.5 | [A copy whose loop hung was reported as serving and leading for good](123.5-a-hung-shard-was-reported-as-leading.md) |
 | 123.6 | [A node whose disk had failed refused every file as over its quota](123.6-dead-disk-refused-files-at-its-own-node.md) |
 | 123.7 and 123.8 | [One hung read stops a node's searches, or its inboxes (open)](123.7-hung-reads-stop-searches-and-inboxes.md) |
-| 124.1 | [A second tab's typing overtakes a removal that waits on the device (open)](124.1-second-tab-overtakes-a-waiting-removal.md) |
+| 124.1 | [A second tab's typing overtakes a removal that waits on the device](124.1-second-tab-overtakes-a-waiting-removal.md) |
 | 124.3 | [An invitation that was repeated from `refused` let its guest into the old conversation](124.3-repeated-invitation-outlived-a-refused-creation.md) |
 | 124.4 | [Chromium's paste glued cells, paths and amounts (fixed in part)](124.4-chromium-paste-glued-cells-and-paths.md) |
 | 124.6 | [Firefox's paste broke a line at a class that did not apply](124.6-firefox-paste-took-any-prefix-for-a-block.md) |
-| 124.2, 120.4 | [A mention overtakes the invitation that waits in its client (open)](124.2-mention-overtook-its-invitation.md) |
+| 124.2, 120.4 | [A mention overtakes the invitation that waits in its client](124.2-mention-overtook-its-invitation.md) |
 | 124.5 | [Chromium's paste gained line breaks (fixed in part)](124.5-chromium-paste-gained-breaks.md) |
 | 124.7 | [Chromium's paste left out shown words (fixed in part)](124.7-chromium-paste-dropped-shown-words.md) |
 | 128 | [What the fixes of leavers and blocks missed (open)](128-what-the-fixes-of-leavers-missed.md) |
@@ -599,6 +599,51 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 140.7 | [A mistyped address in the Continue dialog left "Not all saved" everywhere](140.7-refused-successor-was-kept-as-text.md) |
 | 140.8 | [In a crowd, writers had no names and silent readers had](140.8-writers-without-names.md) |
 | 140.9 | [Pasting 3,000 addresses gave 1,000 notices and a wrong count](140.9-a-thousand-refusals.md) |
+| 150.1 | [A ban of a long address ended its host for good](150.1-a-long-ban-ends-the-host.md) |
+| 150.2 to 150.4 | [Too large for an entry or a frame](150.2-too-large-for-an-entry-or-a-frame.md) |
+| 150.4 | [An editor could make messages unerasable, by very many removals](150.4-plan-with-a-leaf-for-each-removal.md) |
+| 150.5 | [One delta's work held up other conversations](150.5-150.6-the-work-of-one-delta.md) |
+| 150.7 | [Calls that took long, or all memory](150.7-long-scim-paths-and-missing-files.md) |
+| 150.7, in the page | [One message hung Chromium](150.7-text-that-hung-the-browser.md) |
+| 151.1 | [A hold forgot the groups of a deleted user](151.1-a-hold-forgot-a-deleted-user.md) |
+| 151.2 to 151.4 | [An erasure was judged at one moment, and done at another](151.2-erasure-judged-on-another-state.md) |
+| 151.5 | [Whose message is it?](151.5-whose-message-is-it.md) |
+| 151.6, 152.5, 152.12 | [An erasure took files that it should have left, and left some that it should have taken](151.6-erasure-took-or-left-the-wrong-files.md) |
+| 151.6, in the page | [A file that was cut from an erased message was saved without its bytes](151.6-pasted-file-of-an-erased-message.md) |
+| 151.7, 152.8 | [A hold missed a file on its way, or waited for one that could not come](151.7-hold-missed-a-file-on-its-way.md) |
+| 151.8 | [A restore dropped what a hold had kept, and shortened a hold](151.8-a-restore-dropped-what-a-hold-kept.md) |
+| 151.9 | [After a scrub, two members had different documents](151.9-the-salts-key.md) |
+| 151.10 | [A restored host built on a former member's blank history](151.10-a-former-members-blank-history.md) |
+| 151.11 | [A hash no longer names a version](151.11-a-hash-no-longer-names-a-version.md) |
+| 151.12 | [A waiting file was sent from its original](151.12-waiting-file-was-sent-from-its-original.md) |
+| 151.13 | [A hidden tab acted on the text that it had when it dozed off](151.13-hidden-tab-acted-on-old-text.md) |
+| 151.14 | [After a reload, a file that its message already had was dropped](151.14-second-copy-of-a-file-was-dropped.md) |
+| 151.15 | [A token that may not erase could set a retention of one day](151.15-retention-by-a-limited-token.md) |
+| 151.4 and 151.15, in the page | [It erased more than was confirmed](151.15-page-erased-more-than-was-confirmed.md) |
+| 152.1 | [Ctrl+Z saved an erased password again](152.1-undo-after-an-erasure.md) |
+| 152.2 | [A playback and the inbox went on showing erased text](152.2-screens-that-kept-erased-text.md) |
+| 152.3 | [A server gave out text that it knew to be erased](152.3-erased-text-was-still-served.md) |
+| 152.4, 152.6 | ["Scrubbed" and `erased` were said with the text on disk](152.4-scrubbed-was-said-too-early.md) |
+| 152.7 | [A restore brought back erased text that old data showed](152.7-a-restore-brought-erased-text-back.md) |
+| 152.9 and 155.13 | [Commands that erased nothing, or some, and did not say so](152.9-erasing-that-says-nothing-is-left.md) |
+| 152.10 | ["There is nothing to erase", while playback had the password](152.10-nothing-to-erase.md) |
+| 152.11 | [A repeated push had words that were erased](152.11-repeated-push-had-erased-words.md) |
+| 152.13 | [`find-text` said "It is not there" of texts that were](152.13-find-text-said-not-there.md) |
+| 152.14 | [A person's refused text and unattached uploads outlived the erasure of all their messages](152.14-a-persons-refused-text-stayed.md) |
+| 153.1 | [An invitation overtook the deletion before it](153.1-invitation-overtook-a-deletion.md) |
+| 153.2 | [What was written after a removal or a ban reached that person](153.2-text-after-a-removal-reached-that-person.md) |
+| 153.3, 153.4, 155.9 | [A restore undid what an owner or the operator had narrowed](153.3-a-restore-undid-what-was-narrowed.md) |
+| 153.5 | [A successor that was refused for a group was made all the same](153.5-successor-refused-for-a-group.md) |
+| 153.6 | [Five more answers to who takes part](153.6-who-takes-part.md) |
+| 153.9 | [Someone under a hold could find that out](153.9-a-holds-subject-was-told.md) |
+| 154.1 | [A node showed the busy conversation up to 54 s late](154.1-a-busy-conversation-stays-behind.md) |
+| 154.2 | [Clients were moved to a node that could not load their documents](154.2-clients-moved-to-a-cold-node.md) |
+| 154.3 | [A restore never ended beside an honest member](154.3-a-restore-that-never-ended.md) |
+| 155.2 | [Someone who took part was told that they were removed](155.2-told-removed-while-taking-part.md) |
+| 155.10 | [One letter with 64 attributes blocked every successor](155.10-many-attributes-blocked-a-successor.md) |
+| 156.1 | [After an erasure, opening a conversation marked unseen messages as read](156.1-erasure-marked-messages-as-read.md) |
+| 156.2 | [After Set aside, new held typing read as "Saved"](156.2-set-aside-hid-later-typing.md) |
+| 156.4 | [Keys after a lock were dropped, or acted as shortcuts](156.4-keys-after-a-lock.md) |
 | Seed 55001292 | [An added node with a disk from before a restore stays out (open)](seed-55001292-an-old-disk-beside-emptied-nodes.md) |
 | Seed 52000948 | [An emptied node took the map of an old disk (open)](seed-52000948-emptied-node-takes-an-old-map.md) |
 | - | [Held writes waited in a circle behind a departure](change-behind-a-departure.md) |
@@ -630,6 +675,13 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | - | [A follower stopped a conversation for a key that it was not asking for](a-late-segment-counted-against-its-key.md) |
 | - | [What erasing and quicker repeats broke](what-erasing-and-quick-repeats-broke.md) |
 | - | [A domain's state of an erasure was wrong](states-of-an-erasure.md) |
+| - | [Any exception in applying the log ended the domain](a-fault-in-the-log-ended-the-domain.md) |
+| - | [An erased span joined two histories](a-span-joined-two-histories.md) |
+| - | [A conversation's lists of editors had no bound](editors-of-many-messages.md) |
+| - | [The owner of an expired conversation was told that there is no such thing](expired-conversation-had-no-owners.md) |
+| - | [An outbox within its limits ended its domain](held-deltas-of-small-operations.md) |
+| - | [A hook's nested options ended the node, and asking for names jammed a link](hook-with-nested-options.md) |
+| - | [Holds and retention ran from the wrong moment](periods-under-wrong-clocks.md) |
 | Seed 10004702 | [no leader after an override whose only store was damaged](seed-10004702-override-on-a-damaged-store.md) |
 | Seed 10014583 | [the checker heard of a version after a client](seed-10014583-the-checker-heard-last.md) |
 | Seed 10111854 | [a removed node was the third vote for two old roots](seed-10111854-a-removed-node-votes.md) |
