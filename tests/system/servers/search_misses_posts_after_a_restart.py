@@ -4,6 +4,8 @@ Ann begins six conversations with Bob, of beta. One of beta's nodes restarts. Se
 serves again she posts in each, and Bob then searches. A first page should wait for those posts.
 
 --control: nothing restarts or splits.
+
+Tags: known issue
 """
 
 import sys
