@@ -1,11 +1,13 @@
 package org.lattice.domain.erasure;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.lattice.document.Names;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.FileRows;
@@ -22,6 +24,7 @@ import org.lattice.platform.LruMap;
 import org.lattice.protocol.proto.ErasureProto.ErasureNotice;
 import org.lattice.protocol.proto.ErasureProto.ErasureReceipt;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport;
+import org.lattice.protocol.proto.ErasureProto.ErasureRequest;
 import org.lattice.protocol.proto.ErasureProto.ErasureState;
 import org.lattice.protocol.proto.ErasureProto.HostWord;
 import org.lattice.protocol.proto.ErasureProto.MemberWord;
@@ -37,9 +40,13 @@ final class MemberErasures {
   private final Ledger ledger;
   private final MemberBlankings blankings;
 
-  /** Those who wait for a host's report. They ask again, so any may be forgotten. */
-  private final Map<ErasureQuestion, List<Consumer<ErasureReport>>> waiting =
-      new LruMap<>(MOST_WAITING);
+  private record Asker(ByteString key, Consumer<ErasureReport> answers) {}
+
+  /**
+   * Those who wait for a host's report, by their question without its key. They ask again, so any
+   * may be forgotten.
+   */
+  private final Map<ErasureQuestion, List<Asker>> waiting = new LruMap<>(MOST_WAITING);
 
   /** The restored hosts whose erasures are being marked to be told again. */
   private final Set<String> reminded = new HashSet<>();
@@ -54,9 +61,11 @@ final class MemberErasures {
     String host = Names.hostOf(question.getConversation());
     PeerChannel link = term.open(host);
     if (link != null) {
-      List<Consumer<ErasureReport>> all = waiting.computeIfAbsent(question, _ -> new ArrayList<>());
+      List<Asker> all =
+          waiting.computeIfAbsent(
+              keyless(question.getConversation(), question.getRequest()), _ -> new ArrayList<>());
       if (all.size() < MOST_WAITING) {
-        all.add(answers);
+        all.add(new Asker(question.getRequest().getKey(), answers));
       }
       tell(link, question.getConversation()).setRequest(question.getRequest());
       link.flushAfterLarge(question.getSerializedSize());
@@ -183,17 +192,29 @@ final class MemberErasures {
       link.blame("sent a malformed report of an erasure");
       return;
     }
-    List<Consumer<ErasureReport>> all =
-        waiting.remove(
-            ErasureQuestion.newBuilder()
-                .setConversation(conversation)
-                .setRequest(report.getRequest())
-                .build());
-    if (all != null) {
-      // The host's notice left before this did, and whoever asked should find it applied.
-      link.afterEarlierPackets(
-          () -> term.rounds().afterApplied(() -> all.forEach(answers -> answers.accept(report))));
+    ErasureQuestion question = keyless(conversation, report.getRequest());
+    // A host on release 0.6.0 ignores the key, and repeats the request without it.
+    ByteString key = report.getRequest().getKey();
+    Predicate<Asker> meant = asker -> key.isEmpty() || key.equals(asker.key());
+    List<Asker> askers = waiting.getOrDefault(question, List.of());
+    List<Asker> all = askers.stream().filter(meant).toList();
+    if (all.isEmpty()) {
+      return;
     }
+    askers.removeIf(meant);
+    if (askers.isEmpty()) {
+      waiting.remove(question);
+    }
+    // The host's notice left before this did, and whoever asked should find it applied.
+    link.afterEarlierPackets(
+        () -> term.rounds().afterApplied(() -> all.forEach(one -> one.answers().accept(report))));
+  }
+
+  private static ErasureQuestion keyless(String conversation, ErasureRequest request) {
+    return ErasureQuestion.newBuilder()
+        .setConversation(conversation)
+        .setRequest(request.toBuilder().clearKey())
+        .build();
   }
 
   /** A host that has been restored may have its erased conversations back. */

@@ -34,7 +34,7 @@ import org.lattice.protocol.proto.FederationProto.Refusal;
  */
 final class MessageRequests {
   /** From this format on, a host remembers the version for each request's key. */
-  private static final int FIRST_FORMAT = 7;
+  static final int FIRST_FORMAT = 7;
 
   private static final int SALT_BYTES = 16;
 

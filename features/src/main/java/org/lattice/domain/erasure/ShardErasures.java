@@ -101,7 +101,10 @@ public final class ShardErasures implements Feature {
   /** Has the conversation's host answer. Fails if it cannot be reached. */
   public CompletableFuture<ErasureReport> ask(String conversation, ErasureRequest request) {
     var question = ErasureQuestion.newBuilder().setConversation(conversation).setRequest(request);
-    if (request.getErase() && request.hasMessages() && request.getKey().isEmpty()) {
+    if (ledger.format() < MessageRequests.FIRST_FORMAT) {
+      // A leader on release 0.6.0 would pass the key on, and not know the report that repeats it.
+      question.getRequestBuilder().clearKey();
+    } else if (request.getErase() && request.hasMessages() && request.getKey().isEmpty()) {
       // The question is repeated until it is answered, and no repeat may take more.
       question
           .getRequestBuilder()
