@@ -77,6 +77,9 @@ class MessageErasureApiTest extends ApiFixture {
 
     assertThat(erase(alice, choice + ",'version':" + shown).ok().at("/erased")).isEqualTo("1");
     assertThat(alice.call("GET " + pad).ok().text()).contains("later");
+    String read =
+        "GET %s/erasure/messages?author=%s&version=%s".formatted(pad, alice.address(), shown);
+    assertThat(alice.steadily(read, "").ok().at("/erasable")).isEqualTo("0");
   }
 
   private Answer erase(Program caller, String choice) throws Exception {
