@@ -133,6 +133,14 @@ final class WriteCalls {
                       new Op.SetParticipant(
                           PeopleCalls.participant(one.address()), Bodies.role(one.role()))));
     }
+    return ops.stream().anyMatch(Retention::isSetBy)
+        ? authenticateFor(call, TokenUse.CREDENTIALS)
+            .thenCompose(_ -> create(call, body, write, conversation, ops))
+        : create(call, body, write, conversation, ops);
+  }
+
+  private static CompletableFuture<Response> create(
+      Call call, Creation body, Write write, String conversation, List<Op> ops) {
     if (body.forms() == 0) {
       return write
           .create(conversation, ops)
@@ -213,20 +221,24 @@ final class WriteCalls {
     if (ops.isEmpty()) {
       throw HttpException.badRequest("Give a title, some attributes or shareHistory.");
     }
+    TokenUse use;
     if (ops.stream().anyMatch(Retention::isSetBy)) {
-      call.request().setUse(TokenUse.CREDENTIALS); // As for any other way to erase.
+      use = TokenUse.CREDENTIALS; // As for any other way to erase.
     } else if (ops.stream()
         .anyMatch(
             op -> op instanceof Op.SetAttribute set && set.key().equals(PrivateReplies.PARENT))) {
       // Its answer tells who is in that other conversation.
-      call.request().setUse(TokenUse.ANYWHERE);
+      use = TokenUse.ANYWHERE;
     } else {
       return apply(call, null, new Change.Plain(ops));
     }
-    return call.server()
-        .bearers()
-        .authenticate(call.request())
-        .thenCompose(_ -> apply(call, null, new Change.Plain(ops)));
+    return authenticateFor(call, use).thenCompose(_ -> apply(call, null, new Change.Plain(ops)));
+  }
+
+  /** For a body that asks more of a token than its route does. */
+  private static CompletableFuture<?> authenticateFor(Call call, TokenUse use) {
+    call.request().setUse(use);
+    return call.server().bearers().authenticate(call.request());
   }
 
   static CompletableFuture<Response> post(Call call) {
