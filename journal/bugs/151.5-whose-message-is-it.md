@@ -13,3 +13,14 @@ An author is now barred only by an editor who has inserted text that is not eras
 **Tests.** `ErasureVerdictTest.aCopiedMessageIsItsFirstAuthorsWhateverBecomesOfItsMarks` and `anothersTickLeavesAMessageItsAuthorsToErase`.
 
 **Cost.** A choice by author reads the conversation's first block, and in a successor those with the copies. The search ends at the maker's 65th message of their own, so copies that a much later repeat added behind those count as the maker's.
+
+**A second tester** found four things.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| Bob rewrote his copied message, and a second successor gave it to its maker, whose erasure took it. | Copying still went by the present marks. | It asks `FirstAuthors` first (`second_successor_gives_a_rewritten_copy_to_the_maker`). |
+| A count among 100,000 copies held its shard for 1.4 s, and the leader changed. | Each message's search read its whole delta. | A delta is read once, and the wait was 0.7 s (`counting_a_persons_messages_in_a_successor_stalls_the_host`). It still runs on the loop, now also when a successor is continued. |
+| An erased copy counts as the maker's. | Its mark is blank in the history, and nothing else records it. | Open |
+| `erase-messages --person` passes over a successor that they were never in. | It walks the conversations that they took part in. | Open |
+
+A message that is no copy, but to which an editor has given a `copied` mark, still counts as that person's in a successor.

@@ -30,12 +30,16 @@ public record Copied(String author, long timeMillis) {
   /**
    * Says so on the first and the last item, since on all it would multiply a conversation's size. A
    * copy of a copy names the first author.
+   *
+   * @param known what the history says of it, which goes before the marks that it has now
    */
-  public static List<Span> mark(List<Span> spans, MessageInfo message) {
+  public static List<Span> mark(List<Span> spans, MessageInfo message, @Nullable Copied known) {
     if (spans.isEmpty()) {
       return spans;
     }
-    Copied from = requireNonNullElse(of(spans), new Copied(message.author(), message.timeMillis()));
+    Copied from =
+        requireNonNullElse(
+            known == null ? of(spans) : known, new Copied(message.author(), message.timeMillis()));
     Attributes mark = Attributes.of(KEY, from.author + " " + from.timeMillis);
     List<Span> marked = new ArrayList<>(spans);
     Span first = marked.removeFirst();

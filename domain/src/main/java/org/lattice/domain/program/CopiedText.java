@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Attributes;
 import org.lattice.document.Copied;
@@ -47,7 +48,7 @@ final class CopiedText {
 
   private CopiedText() {}
 
-  static List<List<Op>> of(Document document) {
+  static List<List<Op>> of(Document document, Map<Long, Copied> firstAuthors) {
     CopiedText copy = new CopiedText();
     Set<Long> needed = new HashSet<>();
     List<MessageInfo> messages = document.messages();
@@ -60,7 +61,9 @@ final class CopiedText {
     }
     messages.stream()
         .filter(message -> needed.contains(message.id()))
-        .forEach(message -> copy.add(message, document.spans(message.id())));
+        .forEach(
+            message ->
+                copy.add(message, document.spans(message.id()), firstAuthors.get(message.id())));
     if (copy.weight > Limits.CONVERSATION_BYTES - Limits.DELTA_BYTES) {
       throw new DeniedException(
           Refusal.TOO_LARGE,
@@ -70,13 +73,13 @@ final class CopiedText {
   }
 
   /** It keeps its id, which inline replies and the summary refer to. */
-  private void add(MessageInfo message, List<Span> spans) {
+  private void add(MessageInfo message, List<Span> spans, @Nullable Copied known) {
     add(new Op.AddMessage(message.id(), message.parent()), OP_BYTES);
     weight += Limits.MESSAGE_WEIGHT;
     List<Span> pieces = new ArrayList<>();
     spans.stream().flatMap(Attachment::confine).forEach(span -> cut(span, pieces));
     // Each batch is another writer's, which knows of no place in the message but its start.
-    for (Span piece : Copied.mark(pieces, message).reversed()) {
+    for (Span piece : Copied.mark(pieces, message, known).reversed()) {
       int attributeBytes = piece.attributes().weight();
       weight += piece.text().codePoints().count() * (Limits.ITEM_WEIGHT + attributeBytes);
       List<Attributes> parts = inSteps(piece.attributes());

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.lattice.document.Attachment;
 import org.lattice.document.Blanks;
 import org.lattice.document.Conversation;
+import org.lattice.document.Copied;
 import org.lattice.document.Crowd;
 import org.lattice.document.Delta;
 import org.lattice.document.Document;
@@ -46,6 +47,7 @@ import org.lattice.domain.budget.Budget;
 import org.lattice.domain.files.FileId;
 import org.lattice.domain.files.PastFiles;
 import org.lattice.domain.ledger.FileRows;
+import org.lattice.domain.ledger.FirstAuthors;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.FilesProto.FileRow;
 import org.lattice.domain.proto.SuccessorProto.Instalment;
@@ -369,9 +371,8 @@ public final class Successor {
                   ? completedFuture(document.freeze())
                   : services.rewinds().to(wish.origin(), version, aside);
             })
-        .thenCompose(
-            then ->
-                aside.run(() -> plan(then, wish.peopleGiven(found), Set.of(), crowd).instalments()))
+        .thenCompose(then -> plan(then, wish.peopleGiven(found), Set.of(), crowd))
+        .thenApply(Plan::instalments)
         .thenCompose(
             all -> {
               List<Op> made = new ArrayList<>(Stored.delta(earlier.getCreation()).ops());
@@ -409,7 +410,7 @@ public final class Successor {
         .thenCompose(
             store ->
                 banned(origin)
-                    .thenCompose(banned -> aside.run(() -> plan(origin, people, banned, crowd)))
+                    .thenCompose(banned -> plan(origin, people, banned, crowd))
                     .thenApply(plan -> plan.within(domain.settings().commons().smallest()))
                     .thenCompose(plan -> checkFiles(origin.id(), plan))
                     .thenApply(plan -> plan.weighed(store, origin.id())))
@@ -470,8 +471,21 @@ public final class Successor {
   }
 
   /** All are made first, so that what cannot be copied is refused before anything is written. */
-  private Plan plan(
+  private CompletableFuture<Plan> plan(
       FrozenConversation origin, Map<String, Role> people, Set<String> banned, boolean hasCrowd) {
+    return reads()
+        .startUnchecked(
+            wish.origin(),
+            (services, now) -> completedFuture(FirstAuthors.of(services.ledger(), now)))
+        .thenCompose(authors -> aside.run(() -> plan(origin, authors, people, banned, hasCrowd)));
+  }
+
+  private Plan plan(
+      FrozenConversation origin,
+      Map<Long, Copied> firstAuthors,
+      Map<String, Role> people,
+      Set<String> banned,
+      boolean hasCrowd) {
     Document document = origin.document();
     Map<String, String> attributes = new TreeMap<>(document.attributes());
     attributes.remove(PrivateReplies.PARENT);
@@ -514,7 +528,7 @@ public final class Successor {
     }
     SetMultimap<String, Integer> files = LinkedHashMultimap.create();
     long bulk = Conversation.firstGrowth(ops);
-    for (List<Op> batch : CopiedText.of(document)) {
+    for (List<Op> batch : CopiedText.of(document, firstAuthors)) {
       bulk += Conversation.firstGrowth(batch);
       Attachment.namedBy(batch).forEach(file -> files.put(file.digest(), all.size()));
       all.add(instalment(all.size()).setContent(encode(batch)));

@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.lattice.document.Controls;
 import org.lattice.document.Conversation;
+import org.lattice.document.Copied;
 import org.lattice.document.MessageInfo;
 import org.lattice.document.MessagePast;
 import org.lattice.document.Names;
 import org.lattice.document.Role;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Erasures;
+import org.lattice.domain.ledger.FirstAuthors;
 import org.lattice.protocol.proto.ErasureProto.ErasureReport.Refusal;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 import org.lattice.protocol.proto.ErasureProto.MessageCounts;
@@ -46,7 +48,7 @@ final class Verdict {
     this.version = version;
     Refusal atOnce = admit(copy, choice);
     if (atOnce == Refusal.NONE) {
-      chosen(copy, choice).forEach(this::sort);
+      chosen(choice).forEach(this::sort);
       counts.setMark(document.erased().mark()).setAsOf(version).setDue(due.size());
     }
     this.refusal = counts.getBarred() > 0 && choice.getIdsCount() > 0 ? Refusal.NOT_OWNER : atOnce;
@@ -80,23 +82,28 @@ final class Verdict {
         : Refusal.NOT_OWNER;
   }
 
-  private List<Long> chosen(ConversationCopy copy, MessageChoice choice) {
+  private List<Long> chosen(MessageChoice choice) {
     if (choice.getIdsCount() > 0) {
       return choice.getIdsList().stream().distinct().toList();
     }
     String author = choice.getAuthor();
-    Map<Long, String> firstAuthors =
-        author.isEmpty() ? Map.of() : FirstAuthors.of(term.ledger().histories(), copy, document);
+    Map<Long, Copied> copies =
+        author.isEmpty() ? Map.of() : FirstAuthors.of(term.ledger(), document);
     return document.messages().stream()
         .filter(
             message ->
                 author.isEmpty()
                     ? choice.getDeleted()
-                    : author.equals(firstAuthors.getOrDefault(message.id(), message.author())))
+                    : author.equals(firstAuthor(message, copies)))
         .filter(message -> !choice.getDeleted() || wasDeleted(message))
         .map(MessageInfo::id)
         .filter(id -> MessagePast.hadText(document, id, version))
         .toList();
+  }
+
+  private static String firstAuthor(MessageInfo message, Map<Long, Copied> copies) {
+    Copied copied = copies.get(message.id());
+    return copied == null ? message.author() : copied.author();
   }
 
   private boolean wasDeleted(MessageInfo message) {
