@@ -120,25 +120,26 @@ class ActiveFormatTest {
   }
 
   @Test
-  void aLeaderRaisesAnEarlierFormatToThatOfTheLastRelease() {
+  void aLeaderRaisesAnEarlierFormatToTheEarliestThatItWrites() {
+    int earliest = Stored.EARLIEST_WRITTEN_FORMAT;
     var old =
         new Federation(
             1,
             new Federation.Options(
-                settings -> settings.withFirstFormat(EARLIER - 1),
+                settings -> settings.withFirstFormat(earliest - 1),
                 Federation.Options.PRODUCTION.replica()),
             List.of("a.test"));
     List<SimulatedNode> nodes = old.domain("a.test").nodes();
     old.enrol("alice@a.test");
-    assertThat(ledger(old.domain("a.test").leader()).format()).isEqualTo(EARLIER - 1);
+    assertThat(ledger(old.domain("a.test").leader()).format()).isEqualTo(earliest - 1);
 
     nodes.forEach(SimulatedNode::kill);
     nodes.forEach(SimulatedNode::restart);
 
     old.await(
-        "all have the last release's format",
+        "all have the earliest format that is written",
         () ->
-            nodes.stream().allMatch(node -> node.isServing() && ledger(node).format() == EARLIER));
+            nodes.stream().allMatch(node -> node.isServing() && ledger(node).format() == earliest));
   }
 
   @Test

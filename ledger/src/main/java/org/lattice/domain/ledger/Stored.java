@@ -35,8 +35,8 @@ public final class Stored {
   public static final int FORMAT = StoreFormat.NEWEST;
 
   /**
-   * The earliest format that a leader writes: that of the release before, the only one that may run
-   * beside this. Earlier ones are still read.
+   * The earliest format that a leader writes: that of 0.5.0, which a domain has until it finishes
+   * an upgrade from there. Earlier ones are still read.
    */
   public static final int EARLIEST_WRITTEN_FORMAT = 5;
 
