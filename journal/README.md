@@ -208,6 +208,7 @@ the entry stands. [docs/](../docs/architecture.md) describes the present, and
 | [The figures of earlier releases](figures-of-earlier-releases.md) | |
 | [Timed by turns with 0.3.0](by-turns-with-7bc1dc8d.md) | |
 | [Timed by turns with 0.5.0](by-turns-with-eeb3a819.md) | |
+| [Timed by turns with 0.6.0](by-turns-with-e860a8f1.md) | |
 | [The goals of 0.6.0](goals-of-0.6.0.md) | |
 | [The latency goals of 0.4.0: floors, attempts and misses](the-latency-goals.md) | |
 | [Each part, timed alone](parts-timed-alone.md) | |
