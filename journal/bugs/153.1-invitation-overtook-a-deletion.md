@@ -39,4 +39,5 @@ The waits below are counted from the code. With nothing unanswered, a client sen
 An invitation is also refused if the refused edit was only a backspace or a format. A mark is about 30 bytes of history. No format or rule level changed.
 
 **Not covered.** A server keeps only the order in which deltas reach its leader. So earlier libraries, which send one writer's backlog after another's, can still leak. If both leaders run 0.6.0, a refused deletion does not stop the invitation.
-A change does not wait for another tab's or device's ordinary typing. Java's `resend` orders whole writers, so after a restart a mention can pass the invitation before it.
+A change does not wait for another tab's or device's ordinary typing, which a tester showed as a leak: `invitation_overtakes_another_tabs_deletion`. A tab may repeat only deltas that have a turn, since any other may still be gathering, and an invitation is written before the store can say what deletions it must name. A turn for each deletion would settle the order, but puts the store on every Backspace's path. That was not tried.
+Java's `resend` orders whole writers, so after a restart a mention can pass the invitation before it.

@@ -7,6 +7,8 @@
 **Fix.** `StrayKeys` knows where the person last left the caret, whatever the page has done to the focus since. While that message takes no edits, each key goes to the device's unsaved text, with the reason, so the status and the notice are those of a refusal. That covers a removal, and a conversation that is being loaded again, too.
 It ends at a click, Escape, Tab or Alt with an arrow. A pause does not end it, since people stop to think without looking up.
 
+The first fix left out the title, as a later tester found: its keys were dropped after a demotion, and were shortcuts after an erasure. It is now a place like a message, which Enter leaves too. Both cases of "keys in the title after … are kept" failed before.
+
 **Tests.** "Keys after … are kept" and "a key that meets a lock before the page has drawn it" in `keeping-order.test.ts`. I ran the lock, the demotion and the second test without the fix, and they failed.
 A test in `editor.test.ts` required a shortcut after a pause of 3 s. It now requires that key to be kept, and the shortcut after Escape.
 

@@ -78,6 +78,22 @@ test.each(Object.entries(INTERRUPTIONS))("keys after %s are kept", async (how, r
   await bob.page.locator(".refused").getByText(reason).waitFor();
 });
 
+test.each(["a demotion", "an erasure"] as const)(
+  "keys in the title after %s are kept",
+  async (how) => {
+    const { alice, bob, message } = await neighbours("Status");
+    await bob.page.getByLabel("Title", { exact: true }).fill("Outag");
+    await bob.page.keyboard.type("e");
+    await expect.poll(() => alice.document?.attributes.get("title")).toBe("Outage");
+    await interrupt(how, alice, message);
+    await bob.page.locator("h1 input:not([readonly])").waitFor({ state: "hidden" });
+    await bob.page.keyboard.type("check it");
+    expect(await bob.page.getByRole("dialog").count()).toBe(0);
+    await expect.poll(() => bob.page.locator(".kept-text").allTextContents()).toEqual(["check it"]);
+    await bob.page.locator(".refused").getByText(INTERRUPTIONS[how]).waitFor();
+  },
+);
+
 test("a key that meets a lock before the page has drawn it is kept, and so are the next", async () => {
   const { alice, bob, message } = await neighbours("Status");
   await bob.point(0, "Status");

@@ -1,4 +1,4 @@
-// People type without looking. When their message can take no more, their keys are kept as unsaved text.
+// People type without looking. When their message or the title can take no more, their keys are kept as unsaved text.
 import { useLayoutEffect, useMemo } from "preact/hooks";
 import type { Conversation } from "../../client";
 import { randomId } from "../../client/document/ops";
@@ -6,6 +6,7 @@ import type { Session } from "../account/session";
 import { ERASED } from "./erasure";
 
 const EDITABLE = ".text[contenteditable=true]";
+const TITLE = "h1 input";
 const FIELDS = "input, textarea, select, dialog";
 
 export function useStrayKeys(session: Session, conversation: Conversation): StrayKeys {
@@ -22,8 +23,8 @@ export function useStrayKeys(session: Session, conversation: Conversation): Stra
 }
 
 export class StrayKeys {
-  /** The last message that the person could type in. */
-  private message = 0;
+  /** The last message that the person could type in, or the title. */
+  private place: number | "title" = 0;
   /** Whether they last left the caret there. The page may have moved the focus since. */
   private isTyping = false;
   private kept: { readonly writer: number; text: string } | undefined;
@@ -33,14 +34,15 @@ export class StrayKeys {
     private readonly conversation: Conversation,
   ) {}
 
-  /** The person has entered a message that they may change. */
-  typesIn(message: number): void {
-    this.message = message;
+  /** The person has entered something that they may change. */
+  typesIn(place: number | "title"): void {
+    this.place = place;
     this.isTyping = true;
     this.kept = undefined;
   }
 
   noteCaret(): void {
+    if (document.activeElement?.matches(`${TITLE}:read-write`)) this.typesIn("title");
     this.isTyping ||= document.activeElement?.matches(EDITABLE) === true;
   }
 
@@ -51,11 +53,15 @@ export class StrayKeys {
 
   pressed(event: KeyboardEvent): void {
     const { key, altKey, target } = event;
-    if (key === "Escape" || key === "Tab" || (altKey && key.startsWith("Arrow"))) {
+    const isIn = (selector: string) => target instanceof Element && !!target.closest(selector);
+    const leaves = key === "Escape" || key === "Tab" || (key === "Enter" && isIn(TITLE));
+    if (leaves || (altKey && key.startsWith("Arrow"))) {
       this.movedOn();
-    } else if (target instanceof Element && target.closest(EDITABLE)) {
+    } else if (isIn(EDITABLE)) {
       this.isTyping = true;
-    } else if (this.isTyping && !(target instanceof Element && target.closest(FIELDS))) {
+    } else if (isIn(TITLE) && this.conversation.may("title")) {
+      this.typesIn("title");
+    } else if (this.isTyping && (isIn(TITLE) || !isIn(FIELDS))) {
       const text = textOf(event);
       if (text === undefined || !this.keep(text)) return;
       event.preventDefault();
@@ -82,7 +88,9 @@ export class StrayKeys {
     if (access === "loading") return "The conversation was being loaded again.";
     if (access !== "open") return "Your server had closed the conversation.";
     if (role === "reader") return "You may only read this conversation.";
-    const message = document?.message(this.message);
+    if (this.place === "title")
+      return conversation.may("title") ? undefined : "You may no longer change the title.";
+    const message = document?.message(this.place);
     if (!message || conversation.mayChange(message)) return undefined;
     return conversation.mayTick(message)
       ? "You may change only your own messages."

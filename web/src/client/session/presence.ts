@@ -7,6 +7,8 @@ import type * as wire from "../generated/lattice/client_pb";
 const EXPIRY_MS = 12_000;
 const SWEEP_MS = 1000;
 const MAX_PEERS = 2000;
+/** How far on each side of a caret the text is compared, to find it again in a snapshot. */
+const CONTEXT_ITEMS = 64;
 
 /** A selection. Each end is the item on its left, or undefined at the start of the message. */
 export interface Place {
@@ -153,16 +155,39 @@ export function placeIn(copy: LocalDocument, { message, anchor, head }: Place): 
   return target && { message: target, anchor: itemFor(anchor), head: itemFor(head) };
 }
 
-/** The same place in a later snapshot, if nobody else has typed in its message. Items never move. */
+/** The same place in a later snapshot, which has all its message's items. */
 export function placeInSnapshot(
   snapshot: LocalDocument,
   { message, anchor, head }: Place,
 ): Place | undefined {
   const target = snapshot.message(message.id);
-  if (target?.items.size !== message.items.size) return undefined;
+  if (!target || target.items.size < message.items.size) return undefined;
+  const [old, later] = [message.items.all(), target.items.all()];
   const itemFor = (item: Item | undefined) =>
-    target.items.beforeSaved(message.items.positionAfter(item));
+    later[positionAmong(later, old, message.items.positionAfter(item)) - 1];
   return { message: target, anchor: itemFor(anchor), head: itemFor(head) };
+}
+
+/**
+ * Items never move, so a position grows by at most what others have added. A snapshot does not say
+ * where they did, so this goes by the text around it, and most by that on its left.
+ */
+function positionAmong(later: readonly Item[], old: readonly Item[], position: number): number {
+  const agreement = (shift: number, from: number, side: -1 | 1) => {
+    let count = 0;
+    for (let index = from; Math.abs(index - from) < CONTEXT_ITEMS; index += side) {
+      const [was, is] = [old[index], later[index + shift]];
+      if (was?.deleted === is?.deleted && (is?.deleted || was?.char === is?.char)) count++;
+      else if (!was || !is?.deleted) break;
+    }
+    return count;
+  };
+  let best = { shift: 0, score: 0 };
+  for (let shift = 0; shift <= later.length - old.length; shift++) {
+    const score = 2 * agreement(shift, position - 1, -1) + agreement(shift, position, 1);
+    if (score > best.score) best = { shift, score };
+  }
+  return position + best.shift;
 }
 
 export function samePlace(a: Place | undefined, b: Place | undefined): boolean {
