@@ -148,6 +148,31 @@ test("the dialog erases no more than it has counted, and asks again about the re
   await expect.poll(() => named(bob)).toEqual(["Notes", "", "Two!", "Three", "Four"]);
 });
 
+test("the dialog counts again before it erases at a host that gives no version", async () => {
+  const conversation = await startConversation([BOB], (edits) => edits.post("Notes"));
+  const bob = await join(BOB, conversation.id);
+  bob.edit((edits) => edits.post("One"));
+  await saved(bob);
+  const alice = await Person.arrive(ALICE, conversation.id);
+  await alice.sees("Notes", "One");
+  await alice.page.route(/erasure\/messages/, async (route) => {
+    const response = await route.fetch();
+    const report = (await response.json()) as object;
+    await route.fulfill({ response, json: { ...report, asOf: undefined } });
+  });
+  await alice.choose("Conversation actions", "Erase messages");
+  await alice.page.getByLabel("Which").selectOption(BOB);
+  await alice.reads("Everyone loses 1 message");
+  bob.edit((edits) => edits.post("Two"));
+  await saved(bob);
+  await alice.button("Erase").click();
+  await alice.reads("Everyone loses 2 messages");
+  expect(named(bob)).toEqual(["Notes", "One", "Two"]);
+  await alice.button("Erase").click();
+  await expect.poll(() => named(bob)).toEqual(["Notes", "", ""]);
+  await alice.page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test.each([
   ["Use ", "“Use”"],
   ["", "An empty message"],

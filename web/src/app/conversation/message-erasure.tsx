@@ -86,6 +86,25 @@ export function EraseMessagesDialog({
     };
   }, [api, id, JSON.stringify(choice), erasures]);
 
+  const erase = async (shown: MessageErasure) => {
+    // One message is still that message, whatever is typed into it meanwhile.
+    const version = one === undefined ? shown.asOf : undefined;
+    // A host of 0.6.0 erases all that meets the conditions by then.
+    if (one === undefined && version === undefined) {
+      const now = await api.messageErasure(id, choice);
+      if (now.erasable > shown.erasable) {
+        setReport(now);
+        setError("There are more by now, so nothing was erased.");
+        return;
+      }
+    }
+    const after = await api.eraseMessages(id, { ...choice, version });
+    const { changed = 0 } = after;
+    if (changed > 0) setError(`Left, since someone typed there meanwhile: ${counted(changed)}.`);
+    setReport(changed > 0 ? undefined : after);
+    setConfirmed(changed > 0 ? undefined : version);
+    setErasures(erasures + 1);
+  };
   const isDone = report ? report.erasable === 0 : isRefused;
   const submit = () => {
     if (isDone) closeDialog();
@@ -93,21 +112,8 @@ export function EraseMessagesDialog({
     if (isDone || isBusy || !report) return;
     setBusy(true);
     setError(undefined);
-    // One message is still that message, whatever is typed into it meanwhile.
-    const version = one === undefined ? report.asOf : undefined;
-    api
-      .eraseMessages(id, { ...choice, version })
-      .then(
-        (after) => {
-          const { changed = 0 } = after;
-          if (changed > 0)
-            setError(`Left, since someone typed there meanwhile: ${counted(changed)}.`);
-          setReport(changed > 0 ? undefined : after);
-          setConfirmed(changed > 0 ? undefined : version);
-          setErasures(erasures + 1);
-        },
-        (failure: unknown) => setError(describe(failure)),
-      )
+    erase(report)
+      .catch((failure: unknown) => setError(describe(failure)))
       .finally(() => setBusy(false));
   };
   const authors = isOwner
