@@ -26,4 +26,4 @@ Files go before the text, in steps, so a failover between two steps leaves the e
 
 **Tests.** `ErasedFilesTest`, `OldErasuresTest`, `upgrade_sweeps_what_was_erased` and the testers' cases.
 
-**Cost.** Format 7. An upload takes one more commit. A drop reads the whole history of a conversation that has files. If it takes a file, that conversation's unfinished uploads get 503. The sweep drops uploads that 0.6.0 took and nobody attached, in conversations with erased messages.
+**Cost.** Format 7. An upload takes one more commit. A drop reads the whole history of a conversation that has files. If it takes a file, that conversation's unfinished uploads get 503. The sweep first dropped uploads that 0.6.0 took and nobody had attached, [which was a loss](151.6-sweep-took-a-waiting-upload.md).

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.client.OpenConversation;
@@ -60,6 +61,21 @@ final class OldErasuresTest {
     }
 
     assertThat(Traces.ofMessages(domain, PAD, SECRET)).isEmpty();
+    assertThat(pad.download(ALICE, digest)).isEqualTo(digest);
+  }
+
+  @Test
+  void anUploadOfTheFormatBeforeStillWaitsForItsMessage() {
+    federation.runFor(ofSeconds(3));
+    var _ = attach(8, SECRET);
+    MessageChoice first = MessageChoice.newBuilder().addIds(8).build();
+    var _ = operate(records -> records.eraseMessages(PAD, first, true));
+    federation.runFor(ofMinutes(10));
+    String digest = pad.upload(ALICE, Sharing.noise(20));
+
+    assertThat(domain.<List<Integer>>call(root -> root.operator().finishUpgrade())).isEmpty();
+    federation.runFor(ofMinutes(1));
+
     assertThat(pad.download(ALICE, digest)).isEqualTo(digest);
   }
 

@@ -69,6 +69,13 @@ final class FileVerdicts {
     if (name == null && named.erased.isEmpty() && due != null && due.getVersion() == 0) {
       return null; // A successor is about to name it.
     }
+    if (name == null
+        && named.erased.isEmpty()
+        && uploads.isEmpty()
+        && verdict.getErasedAuthorsCount() == 0
+        && due == null) {
+      return null; // Uploaded before format 7, and nothing shows that it has had its message.
+    }
     if (name == null) {
       repeated |= again;
       return verdict.build();
