@@ -3,6 +3,7 @@ package org.lattice.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.lattice.protocol.proto.ErasureProto.ErasureState.ERASED;
@@ -13,6 +14,8 @@ import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,8 +28,10 @@ import org.lattice.document.Span;
 import org.lattice.domain.admin.Records;
 import org.lattice.domain.files.Upload;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Ledger;
 import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.program.Change;
+import org.lattice.domain.proto.LedgerProto.Command;
 import org.lattice.protocol.proto.ErasureProto.MessageChoice;
 
 /** An erasure takes the files that nothing else needs, whole, and no others. */
@@ -248,6 +253,37 @@ final class ErasedFilesTest extends ErasureStory {
 
     awaitErased();
     assertThat(pad.rows(ALICE, Keys.FILE_CHUNK) + pad.rows(CAROL, Keys.FILE_CHUNK)).isZero();
+  }
+
+  @Test
+  void aStepThatMeetsANewHoldOnSomethingElseIsRepeated() {
+    for (int i = 0; i < 260; i++) {
+      post(ALICE, 1000 + i, upload(ALICE, "a", Sharing.noise(1 + i)), "a");
+    }
+    SimulatedNode leader = federation.domain(A).leader();
+    federation.domain(A).nodes().forEach(node -> node.storage().setSyncTime(ofMillis(40)));
+    AtomicBoolean stepped = new AtomicBoolean();
+    requireNonNull(leader.domain().services())
+        .ledger()
+        .listen(
+            new Ledger.Listener() {
+              @Override
+              public void applied(Command command) {
+                stepped.compareAndSet(false, command.getBlanking().hasFiles());
+              }
+            });
+    MessageChoice.Builder all = MessageChoice.newBuilder();
+    LongStream.range(1000, 1260).forEach(all::addIds);
+    long mark = await(erasure(ALICE).messages(all.build(), true)).getMessages().getMark();
+
+    for (int i = 0; i < 5000 && !stepped.get(); i++) {
+      var _ = new Records(leader.domain()).hold("b.test/other" + i % 10, "", 0);
+      federation.runFor(ofMillis(7));
+    }
+
+    federation.await("it is dropped", ofMinutes(2), () -> hasDropped(leader, mark));
+    federation.runFor(ofSeconds(5));
+    assertThat(pad.rows(ALICE, Keys.FILE)).isZero();
   }
 
   @ParameterizedTest

@@ -1,7 +1,6 @@
 package org.lattice.domain.erasure;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -52,10 +51,10 @@ final class FileDrops {
 
   /** It may stop at any step, so the caller begins again while the ledger shows no end. */
   void begin(Drop drop) {
-    next(drop, drop.census().files().entrySet().iterator());
+    next(drop, List.copyOf(drop.census().files().entrySet()));
   }
 
-  private void next(Drop drop, Iterator<Map.Entry<String, FileCensus.Named>> rest) {
+  private void next(Drop drop, List<Map.Entry<String, FileCensus.Named>> rest) {
     term.gate()
         .alone(
             drop.conversation(),
@@ -90,22 +89,24 @@ final class FileDrops {
     return digests;
   }
 
-  private void step(Drop drop, Iterator<Map.Entry<String, FileCensus.Named>> rest) {
+  private void step(Drop drop, List<Map.Entry<String, FileCensus.Named>> rest) {
     String id = drop.conversation();
     FileCensus census = drop.census();
     FileVerdicts verdicts = new FileVerdicts(ledger, id, census);
+    long placed = LegalHolds.placed(ledger.store());
     ErasedFiles.Builder files =
         ErasedFiles.newBuilder()
-            .setHoldsPlaced(LegalHolds.placed(ledger.store()))
+            .setHoldsPlaced(placed)
             .setVersion(census.through())
             .setUnfinished(census.isBlind());
     long verdictBytes = 0;
     long fileBytes = 0;
-    while (rest.hasNext()
+    int judged = 0;
+    while (judged < rest.size()
         && files.getFilesCount() < FILES_PER_STEP
         && verdictBytes < VERDICT_BYTES_PER_STEP
         && fileBytes < FILE_BYTES_PER_STEP) {
-      Map.Entry<String, FileCensus.Named> file = rest.next();
+      Map.Entry<String, FileCensus.Named> file = rest.get(judged++);
       ErasedFiles.File verdict = verdicts.of(file.getKey(), file.getValue());
       if (verdict != null) {
         files.addFiles(verdict).setUnfinished(files.getUnfinished() || !verdict.hasName());
@@ -117,12 +118,15 @@ final class FileDrops {
       term.backlog().waits(id, "a file of it was uploaded again, and has an hour to be attached");
       return;
     }
-    boolean last = !rest.hasNext();
+    var later = rest.subList(judged, rest.size());
+    boolean last = later.isEmpty();
+    // The ledger skips a step that meets a new hold, whatever that covers.
+    Runnable goOn = () -> next(drop, LegalHolds.placed(ledger.store()) == placed ? later : rest);
     files.setSettled(last ? census.end() : 0);
     term.rounds()
         .add(
             Erasures.command(id, BlankingStep.newBuilder().setMark(drop.mark()).setFiles(files)),
-            last ? null : () -> next(drop, rest));
+            last ? null : goOn);
     if (last) {
       drop.then().accept(List.of());
     }
