@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.document.Attachment;
 import org.lattice.document.Attributes;
+import org.lattice.document.Names;
 import org.lattice.document.Op;
 import org.lattice.document.Role;
 import org.lattice.document.Span;
@@ -284,6 +285,27 @@ final class ErasedFilesTest extends ErasureStory {
     federation.await("it is dropped", ofMinutes(2), () -> hasDropped(leader, mark));
     federation.runFor(ofSeconds(5));
     assertThat(pad.rows(ALICE, Keys.FILE)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({ALICE + ",true", ALICE + ",false", CAROL + ",true", CAROL + ",false"})
+  void aSuccessorGetsItsFilesBeforeTheyGo(String author, boolean all) {
+    whole = all;
+    String digest = upload(author, "large", Sharing.noise(9 << 20));
+    attach(author, ERASED_MESSAGE, digest, "large");
+    federation.await("it crosses", ofMinutes(2), () -> pad.rows(ALICE, Keys.FILE) == 1);
+    save(new Op.RemoveParticipant(BOB));
+    federation
+        .domain(Names.domainOf(author))
+        .nodes()
+        .forEach(node -> node.storage().setSyncTime(ofMillis(100)));
+    Sharing next = pad.succeed(author, "next");
+
+    erase();
+
+    federation.runFor(ofMinutes(3));
+    assertThat(next.download(author, digest)).isEqualTo(digest);
+    assertThat(pad.rows(author, Keys.FILE)).isZero();
   }
 
   @ParameterizedTest

@@ -105,7 +105,8 @@ final class Blankings {
         && row.getMarkedMs() != 0
         && term.state(conversation, row) == ErasureState.PENDING
         // A restore's findings may yet bring back a hold.
-        && !Restores.areWithdrawing(ledger);
+        && !Restores.areWithdrawing(ledger)
+        && !term.awaitsHeirs(conversation, mark, row.getWaitsSinceMs());
   }
 
   /** A sibling on the release before could not go by a plan without leaves. */

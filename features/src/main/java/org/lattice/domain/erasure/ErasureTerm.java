@@ -1,6 +1,7 @@
 package org.lattice.domain.erasure;
 
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -107,6 +108,17 @@ record ErasureTerm(
         && awaited.get().from(peer, conversation, version);
   }
 
+  /** Whether a saved successor may have yet to copy files that a drop would take. */
+  boolean awaitsHeirs(String conversation, long mark, long sinceMillis) {
+    boolean awaits =
+        (sinceMillis == 0 || waits(sinceMillis))
+            && awaited.get().heirs().mayBeCopying(conversation, mark);
+    if (awaits) {
+      backlog.waits(conversation, "a successor may be copying its files, and has seven days");
+    }
+    return awaits;
+  }
+
   /** The next few files of a conversation that this domain has yet to fetch. */
   List<byte[]> dueFiles(String conversation, int most) {
     List<byte[]> keys = new ArrayList<>();
@@ -141,8 +153,10 @@ record ErasureTerm(
 
   /** Only in the turn in which nothing was found to hold it. */
   void drop(String conversation) {
+    long closedMillis = requireNonNull(erasures().of(conversation)).getClosedMs();
     // A restore's findings may yet bring back a hold.
-    if (!Restores.areWithdrawing(ledger)) {
+    if (!Restores.areWithdrawing(ledger)
+        && !awaitsHeirs(conversation, Long.MAX_VALUE, closedMillis)) {
       log(conversation, ErasureStep.newBuilder().setDrop(LegalHolds.placed(ledger.store())), null);
     }
   }

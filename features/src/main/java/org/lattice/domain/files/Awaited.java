@@ -19,6 +19,7 @@ public final class Awaited {
   private final Ledger ledger;
   private final BiConsumer<FileId, DueRow> seek;
   private final Source source;
+  private final Heirs heirs;
 
   /** The domains from which a file cannot be had, by what they did after the erasure. */
   private final Map<FileId, Set<String>> denials = new LruMap<>(1 << 16);
@@ -28,10 +29,16 @@ public final class Awaited {
     boolean is(String domain, FileId id, DueRow due);
   }
 
-  Awaited(Ledger ledger, Source source, BiConsumer<FileId, DueRow> seek) {
+  Awaited(Ledger ledger, Source source, BiConsumer<FileId, DueRow> seek, Heirs heirs) {
+    this.heirs = heirs;
     this.ledger = ledger;
     this.source = source;
     this.seek = seek;
+  }
+
+  /** Those that its successors may yet get before it erases them itself. */
+  public Heirs heirs() {
+    return heirs;
   }
 
   /**

@@ -83,7 +83,12 @@ final class Fetches implements Search.Owner, Sweep.Owner, Ledger.Listener {
     this.guesses = new Allowance(GUESSES_A_SECOND, 4.0 * GUESSES_A_SECOND, loop.nanos());
     this.rests = new Rests(loop);
     this.sweep = new Sweep(loop, ledger, this);
-    this.awaited = new Awaited(ledger, this::isSource, (id, due) -> want(id, due.getName(), true));
+    this.awaited =
+        new Awaited(
+            ledger,
+            this::isSource,
+            (id, due) -> want(id, due.getName(), true),
+            new Heirs(ledger, heirlooms));
   }
 
   Awaited awaited() {

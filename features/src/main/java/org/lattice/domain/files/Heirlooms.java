@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +20,11 @@ import org.lattice.domain.call.Method;
 import org.lattice.domain.call.UnavailableException;
 import org.lattice.domain.ledger.ConversationCopy;
 import org.lattice.domain.ledger.Departures;
+import org.lattice.domain.ledger.FileRows;
 import org.lattice.domain.ledger.Keys;
+import org.lattice.domain.ledger.Stored;
 import org.lattice.domain.proto.CallProto.Kind;
+import org.lattice.domain.proto.FilesProto.Bequeathed;
 import org.lattice.domain.proto.FilesProto.DueRow;
 import org.lattice.domain.proto.FilesProto.Fetching;
 import org.lattice.domain.proto.FilesProto.FileChunk;
@@ -38,6 +42,11 @@ final class Heirlooms {
 
   private static final Method<FileQuestion, Inheritance> INHERITANCE =
       new Method<>(Kind.INHERITANCE, FileQuestion.parser(), Inheritance.parser());
+
+  private static final Method<FileQuestion, Bequeathed> HEIRS =
+      new Method<>(Kind.HEIRS, FileQuestion.parser(), Bequeathed.parser());
+
+  private static final int MOST_LISTED = 2048;
 
   private final FileParts parts;
   private final FileStore files;
@@ -62,6 +71,52 @@ final class Heirlooms {
   void serve(BooleanSupplier serving) {
     parts.gathering().serve(CHUNK, serving, this::stored);
     parts.gathering().serve(INHERITANCE, serving, this::inherited);
+    parts
+        .gathering()
+        .serve(
+            HEIRS, serving, asked -> parts.calls().read(() -> bequeathed(asked.getConversation())));
+  }
+
+  /**
+   * Whether a successor has yet to copy a file that this conversation has. Before format 7, only
+   * this shard can say. Call it at the leader.
+   */
+  CompletableFuture<Boolean> areBeingCopied(String origin) {
+    var question = FileQuestion.newBuilder().setConversation(origin).build();
+    CompletableFuture<List<Bequeathed>> answers =
+        parts.gathering().isAlone() || parts.ledger().format() < FileRows.UPLOADERS_FORMAT
+            ? completedFuture(List.of(bequeathed(origin)))
+            : parts.gathering().askEach(parts.gathering().shards(), HEIRS, _ -> question);
+    return answers.thenApply(all -> all.stream().anyMatch(one -> canGive(origin, one)));
+  }
+
+  private boolean canGive(String origin, Bequeathed due) {
+    return due.getMore()
+        || due.getDigestsList().stream()
+            .anyMatch(digest -> files.find(new FileId(origin, digest)) != null);
+  }
+
+  private Bequeathed bequeathed(String origin) {
+    byte[] terminated = Keys.FILE_DUE.of(parts.ledger().domain() + "/");
+    byte[] hosted = Arrays.copyOf(terminated, terminated.length - 1);
+    Bequeathed.Builder due = Bequeathed.newBuilder();
+    parts
+        .ledger()
+        .store()
+        .scan(
+            hosted,
+            Keys.end(hosted),
+            (key, value) -> {
+              DueRow row = Stored.parse(DueRow.parser(), value);
+              String id = Keys.name(key, 1);
+              if (row.getOrigin().equals(origin)
+                  && row.getAuthor().equals(FileStore.PAID)
+                  && parts.ledger().holds(id)) {
+                due.addDigests(Keys.name(key, Keys.FILE_DUE.of(id).length));
+              }
+              return due.getDigestsCount() < MOST_LISTED;
+            });
+    return due.setMore(due.getDigestsCount() == MOST_LISTED).build();
   }
 
   CompletableFuture<Inheritance> inheritance(String successor, String reader) {

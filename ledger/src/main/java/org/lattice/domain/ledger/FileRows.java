@@ -66,7 +66,7 @@ public final class FileRows {
   }
 
   /** Whether the conversation has a file, a part of one, or one that is due. */
-  static boolean any(Store store, String conversation) {
+  public static boolean any(Store store, String conversation) {
     List<byte[]> keys = new ArrayList<>();
     for (Keys table : List.of(Keys.FILE, Keys.FILE_DUE, Keys.FILE_BEGUN)) {
       byte[] prefix = table.of(conversation);
