@@ -9,6 +9,8 @@ import static org.lattice.protocol.proto.ErasureProto.ErasureState.ERASING;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.lattice.domain.admin.Records;
 
 /** When scrubs begin, and that they end. */
@@ -26,9 +28,10 @@ class ScrubPaceTest extends ErasureStory {
     assertThat(traces(A)).isEmpty();
   }
 
-  @Test
-  void aStallDoesNotLengthenTheRest() {
-    Runnable cure = nodeOf(ALICE).process().starve(Duration.ofNanos(100_000), ofMillis(1500));
+  @ParameterizedTest
+  @ValueSource(ints = {1500, 4000})
+  void aStallDoesNotLengthenTheRest(int millis) {
+    Runnable cure = nodeOf(ALICE).process().starve(Duration.ofNanos(100_000), ofMillis(millis));
     var _ = operate(A, Records::scrub);
     federation.runFor(ofSeconds(60));
     cure.run();
