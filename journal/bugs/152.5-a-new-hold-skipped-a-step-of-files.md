@@ -6,6 +6,6 @@
 
 **Fix.** The leader judges the same files again if the count of holds has changed. Beginning anew from the first file lost: steady holds could keep a long erasure from its end.
 
-**Tests.** `ErasedFilesTest.aStepThatMeetsANewHoldOnSomethingElseIsRepeated`. The case `hold_on_something_else_leaves_erased_files` shows it only now and then.
+**Tests.** The cause was found by reading, and no test shows it every time. `ErasedFilesTest.aStepThatMeetsANewHoldOnSomethingElseIsRepeated` passes without the fix too, so it shows only that an erasure ends amid new holds. The case `hold_on_something_else_leaves_erased_files` showed it now and then, and has not been run since the fix.
 
 **Cost.** None.
