@@ -620,10 +620,15 @@ Groups 1 to 6 go by kind, worst first. Each later group is one tester's, and [te
 | 151.14 | [After a reload, a file that its message already had was dropped](151.14-second-copy-of-a-file-was-dropped.md) |
 | 151.15 | [A token that may not erase could set a retention of one day](151.15-retention-by-a-limited-token.md) |
 | 151.4 and 151.15, in the page | [It erased more than was confirmed](151.15-page-erased-more-than-was-confirmed.md) |
+| 151.4 | [An erasure's key was dropped by release 0.6.0, and its answer got lost](151.4-a-key-that-the-last-release-drops.md) |
+| 151.4, at a host on 0.6.0 | [The dialog still erased more than it had counted](151.4-dialog-at-an-older-host.md) |
+| 151.6, further | [An erasure destroyed the files of a successor that was saved](151.6-erasure-took-a-successors-files.md) |
+| 151.6, further | [The sweep after the upgrade destroyed an upload that waited for its message](151.6-sweep-took-a-waiting-upload.md) |
 | 152.1 | [Ctrl+Z saved an erased password again](152.1-undo-after-an-erasure.md) |
 | 152.2 | [A playback and the inbox went on showing erased text](152.2-screens-that-kept-erased-text.md) |
 | 152.3 | [A server gave out text that it knew to be erased](152.3-erased-text-was-still-served.md) |
 | 152.4, 152.6 | ["Scrubbed" and `erased` were said with the text on disk](152.4-scrubbed-was-said-too-early.md) |
+| 152.5, further | [A hold on something else left erased files behind](152.5-a-new-hold-skipped-a-step-of-files.md) |
 | 152.7 | [A restore brought back erased text that old data showed](152.7-a-restore-brought-erased-text-back.md) |
 | 152.9 and 155.13 | [Commands that erased nothing, or some, and did not say so](152.9-erasing-that-says-nothing-is-left.md) |
 | 152.10 | ["There is nothing to erase", while playback had the password](152.10-nothing-to-erase.md) |
