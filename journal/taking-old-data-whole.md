@@ -50,3 +50,5 @@ Accounts that are newer than the backup, held edits, refusals and read marks are
 - That a mark's text had been dropped first travelled with the history, by the mark's number. A repeated mark and a former member's have no such history. It now goes with the row of what was found.
 - The first fix for a recovery beside a member that keeps an erased conversation tested `isErased` when a head is settled. The tester's case still failed: the copy is closed while its fetch is open, and a head is only looked at once that has ended.
 - A repeated erasure first raised the level with a wish for "now". Only an owner may make that wish, and the salt's author is the server.
+
+`RecoveryTest` made its fork by restoring an early backup over old data, which no longer loses anything: the page read "old new other". That restore now has `--leave-out`, and the test's assertions are unchanged.

@@ -72,7 +72,7 @@ class RecoveryTest {
     assertThat(on(alpha, "end-recovery").fails()).contains("not waiting");
 
     beta.process().kill();
-    restore(early);
+    restore(early, "--leave-out", PAD); // Or the old data would give " new" back.
     awaitStatus(alpha, "until lattice end-recovery: beta.test");
     assertThat(on(alpha, "export", PAD, dir.resolve("old")).succeeds())
         .contains("may lack later changes");
