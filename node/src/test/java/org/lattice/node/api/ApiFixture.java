@@ -102,8 +102,8 @@ abstract class ApiFixture {
                   : path.contains("/messages") ? "{'version':1,'text':'x'}" : "{'title':'x'}";
           default -> "";
         };
+    String version = (path.contains("?") ? "&" : "?") + "version=1";
     return caller.call(
-        route.method() + " " + path + (route.query().contains("version") ? "?version=1" : ""),
-        body);
+        route.method() + " " + path + (route.query().contains("version") ? version : ""), body);
   }
 }
